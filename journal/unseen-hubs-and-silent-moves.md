@@ -32,6 +32,8 @@ On named circuits with two ends, 97.8% of drops were on their own step. All the 
 | A hand-off that stopped while another went on is no longer due | Both networks place every drop. But where a group is sent through two hubs and one branch is cut, only 39 of 365 drops were lost: that looks the same at the receiver. |
 | The same, unless the group still enters a circuit on the old branch whose far side stopped with the receiver | Both are right. `wan` waits for the hubs' probes in this state. |
 
+It was first built for two-ended circuits alone. The closing sweep then had two shared networks whose `wan` hid the loss (10910146, 10910300): the new way's copy passed for a second view of the old way's. The rule now holds on any circuit, and only one with two ends can show a cut.
+
 What is left is a hub that goes on getting a group and stops sending it to one of a receiver's two circuits. That is a move or a fault in the hub, and its copy is among the `repeats`.
 
 ## The twist `restart`
@@ -43,6 +45,18 @@ It had placed 50% of drops, against 71% before. The probes are off for the first
 | `never_joined`, on a shared or unnamed circuit | No. A receiver that never joined gives the same captures ([B23](bugs/B23.md)), until its router repeats its join. |
 | `never_joined`, though a hub sent the packet into a circuit to that receiver alone | Yes. `wan` knew that rule only for the source's circuits, and now reads the hub's records for it. |
 | `way_unknown`, where a restarted hub shares the carrier | No. The hub has no sign of where it sent the group. |
+
+## What the random networks showed
+
+| Network | Fault | Cause |
+|---|---|---|
+| 10911497, of 2,000 | One false loss | A receiving hub's ways in are read from the window's other packets, and that passed over the second which a join may take |
+| 10910190 with `low-ttl`, of 334 | 793 false losses, and as many false duplicates | A hub that turns a group round reports the second frame too if its hop limit is low. Two arrivals made a second copy owed. |
+
+## The backbone
+
+At 40 sites, 6.4% of packets were undecided and 81% of loss was found. Its one group sent 70% of its flows through a spoke's hub and the rest direct, and a spoke with one carrier gets both on it. No `fed_by` could help, since both ways were true, and the captures do not decide it.
+So the load now has two groups in the same shares, one for each way, and declares them: 99.97% are decided and 97.4% of loss is found (0.5% of the traffic, 5 s, seed 60623). The checker's 99.9% counts a group's packets wherever `fed_by` leaves one feeder. The old traffic is `backbone-undeclared`, which is the one to compare with earlier releases.
 
 ## A wrong `fed_by`
 

@@ -342,7 +342,7 @@ Result<config::NetworkPtr> Emulation::network(const std::filesystem::path& clock
     if (stream.watch_one_in > 0) watch(stream.dst_port, stream.watch_one_in);
   }
   if (scenario_.traffic.watched_share > 0) watch(watched_port, 1);
-  text += multicast_tables(scenario_);
+  text += multicast_tables(*this);
   if (!scenario_.network.empty()) text += "\n" + scenario_.network;
   return config::parse_network(std::move(text), "the network of " + scenario_.name);
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include "emulator/chance.h"
 
@@ -46,6 +47,11 @@ void lay_out_trunks(std::span<const Site> sites, std::span<Route> routes) {
   }
 }
 
+Feed feed_of_group(std::span<const StreamRule> streams, uint32_t group) {
+  const auto stream = group != 0 ? std::ranges::find(streams, group, &StreamRule::group) : streams.end();
+  return stream != streams.end() ? stream->fed_by : Feed::undeclared;
+}
+
 }  // namespace
 
 Result<> check_layout(const Scenario& scenario) {
@@ -62,6 +68,8 @@ Result<> check_layout(const Scenario& scenario) {
   std::map<uint32_t, std::string> receivers;
   std::set<std::pair<uint32_t, uint32_t>> ports;
   for (const StreamRule& rule : scenario.stream) {
+    if (rule.fed_by != feed_of_group(scenario.stream, rule.group))
+      return fail("`fed_by` needs a `group`, and must be the same in all its streams");
     if (rule.group == 0) continue;
     if (rule.group > UINT8_MAX) return fail("`group` must be at most {}", UINT8_MAX);
     if (rule.answered || rule.to_router || rule.stray || rule.scan || rule.run > 1 || !rule.moved_to.empty())
@@ -149,18 +157,50 @@ Address group_address(uint32_t group, bool ipv6) {
   return {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 239, 1, number, 1};
 }
 
-std::string multicast_tables(const Scenario& scenario) {
-  std::map<uint32_t, std::set<std::string>> receivers;
+double share_taking(const Route& route, const Detour& detour, uint32_t group) {
+  const Feed feed = feed_of_group(route.streams, group);
+  return feed == Feed::undeclared ? detour.rule.flow_share : feed == Feed::hub ? 1 : 0;
+}
+
+std::optional<Feeders> declared_feeders(const Emulation& emulation, size_t receiver, uint32_t group) {
+  if (feed_of_group(emulation.scenario().stream, group) == Feed::undeclared) return std::nullopt;
+  Feeders feeders;
+  std::set<size_t> direct;
+  for (const size_t index : emulation.sites()[receiver].routes) {
+    const Route& route = emulation.routes()[index];
+    if (route.dst != receiver || std::ranges::count(route.streams, group, &StreamRule::group) == 0) continue;
+    bool may_go_direct = true;
+    for (const Detour& detour : route.detours) {
+      if (share_taking(route, detour, group) == 0) continue;
+      if (detour.trunk != nullptr) feeders.hubs.insert(detour.trunk->dst);
+      may_go_direct = detour.trunk == nullptr || (may_go_direct && !detour.rule.is_always());
+    }
+    if (may_go_direct) direct.insert(route.src);
+  }
+  feeders.has_source = feeders.hubs.empty() || !std::ranges::includes(feeders.hubs, direct);
+  return feeders;
+}
+
+std::string multicast_tables(const Emulation& emulation) {
+  const Scenario& scenario = emulation.scenario();
+  std::map<uint32_t, std::map<std::string, size_t>> receivers;
   for (const StreamRule& rule : scenario.stream) {
     for (size_t site = 0; rule.group != 0 && site < scenario.site_count(); ++site) {
-      if (name_matches(rule.dst, site_name(site))) receivers[rule.group].insert(site_name(site));
+      if (name_matches(rule.dst, site_name(site))) receivers[rule.group].emplace(site_name(site), site);
     }
   }
   std::string text;
-  for (const auto& [group, names] : receivers) {
+  for (const auto& [group, sites] : receivers) {
     text += fmt::format("\n[[multicast]]\ngroups = [\"{}\", \"{}\"]\nreceivers = [\"{}\"]\n",
                         format_address(group_address(group, false)), format_address(group_address(group, true)),
-                        fmt::join(names, "\", \""));
+                        fmt::join(std::views::keys(sites), "\", \""));
+    for (const auto& [name, site] : sites) {
+      const std::optional<Feeders> feeders = declared_feeders(emulation, site, group);
+      if (!feeders) continue;
+      std::vector<std::string> names(feeders->has_source ? 1 : 0, "source");
+      std::ranges::transform(feeders->hubs, std::back_inserter(names), site_name);
+      text += fmt::format("fed_by.{} = [\"{}\"]\n", name, fmt::join(names, "\", \""));
+    }
   }
   return text;
 }

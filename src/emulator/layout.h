@@ -21,7 +21,18 @@ void lay_out_stages(const Scenario& scenario, std::span<const Site> sites, std::
 
 /// The group with this number, from 1.
 [[nodiscard]] Address group_address(uint32_t group, bool ipv6);
+/// The share of a group's flows, or for group 0 of unicast ones, that take one of the route's detours.
+[[nodiscard]] double share_taking(const Route& route, const Detour& detour, uint32_t group);
+
+/// The sites from which a receiver takes a group.
+struct Feeders {
+  std::set<size_t> hubs;
+  bool has_source = false;  ///< Some other site's stream comes direct.
+};
+/// Unset unless the group's streams have a `fed_by`.
+[[nodiscard]] std::optional<Feeders> declared_feeders(const Emulation& emulation, size_t receiver, uint32_t group);
+
 /// The network file's [[multicast]] tables.
-[[nodiscard]] std::string multicast_tables(const Scenario& scenario);
+[[nodiscard]] std::string multicast_tables(const Emulation& emulation);
 
 }  // namespace sojourn::emulator

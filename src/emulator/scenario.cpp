@@ -40,7 +40,8 @@ BOOST_DESCRIBE_STRUCT(ClockRule, (),
                        slew_ppm, slew_at_s, slew_for_s))
 BOOST_DESCRIBE_STRUCT(StreamRule, (Window),
                       (src, dst, per_second, dst_port, cycle, run, run_gap_ms, tail_differs, scan, watch_one_in, flows,
-                       fragmented, least_ttl, most_ttl, answered, to_router, stray, moved_to, moved_at_s, group))
+                       fragmented, least_ttl, most_ttl, answered, to_router, stray, moved_to, moved_at_s, group,
+                       fed_by))
 BOOST_DESCRIBE_STRUCT(CutRule, (Window), (probe))
 BOOST_DESCRIBE_STRUCT(KillRule, (Window), (collector))
 BOOST_DESCRIBE_STRUCT(Scenario, (),

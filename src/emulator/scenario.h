@@ -26,6 +26,7 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Hop, uint8_t, egress, wan, ingress, transit)
 /// `payload` edits TCP's timestamps and data, and so its core. The last two use public addresses, which belong to no
 /// site.
 BOOST_DEFINE_FIXED_ENUM_CLASS(Rewrite, uint8_t, none, nat, sequence, payload, ipsec, public_nat, public_ipsec)
+BOOST_DEFINE_FIXED_ENUM_CLASS(Feed, uint8_t, undeclared, source, hub)
 BOOST_DEFINE_FIXED_ENUM_CLASS(Source, uint8_t, declared, file, none)
 /// What a tap gets in place of a frame: an EtherType or a link type that is reserved for experiments.
 BOOST_DEFINE_FIXED_ENUM_CLASS(Disguise, uint8_t, none, tag, link_type)
@@ -46,6 +47,7 @@ struct Window {
     return every_s > 0 ? std::fmod(in_seconds(time), every_s) : in_seconds(time);
   }
   [[nodiscard]] bool covers(Nanos time) const { return from_s <= wound_back(time) && wound_back(time) < until_s; }
+  [[nodiscard]] bool is_always() const { return from_s <= 0 && until_s == forever; }
   /// Whether it covers any moment from `begin_s` to `end_s`.
   [[nodiscard]] bool overlaps(double begin_s, double end_s) const {
     const double rounds_s =
@@ -229,6 +231,9 @@ struct StreamRule : Window {
   std::string moved_to;    ///< From `moved_at_s` on, the destinations' subnet is at this site.
   double moved_at_s = 0;
   uint32_t group = 0;  ///< If not 0, each source sends one stream to this multicast group, and all of `dst` receive it.
+  /// Unless it is `undeclared`, the network file has a true `fed_by` for the group. All its flows then go direct, or
+  /// all follow each [[via]] that applies, whatever its `flow_share`.
+  Feed fed_by = Feed::undeclared;
 };
 
 /// Cuts probes off from the collectors.

@@ -89,7 +89,8 @@ class Journey {
 
   void choose_hubs(Nanos departure, uint64_t flow_key) {
     const auto detour = std::find_if(route_.detours.rbegin(), route_.detours.rend(), [&](const Detour& one) {
-      return one.rule.covers(departure) && Chance(key_of(flow_key, detour_draw)).happens(one.rule.flow_share);
+      return one.rule.covers(departure) &&
+             Chance(key_of(flow_key, detour_draw)).happens(share_taking(route_, one, packet_.group));
     });
     if (detour == route_.detours.rend() || packet_.bypasses(1) || packet_.bypasses(2)) return;
     std::span<const size_t> hubs = detour->hubs;

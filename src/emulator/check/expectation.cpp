@@ -4,8 +4,6 @@
 #include <cmath>
 #include <numeric>
 
-#include "config/routes.h"
-
 namespace sojourn::emulator {
 namespace {
 
@@ -66,9 +64,7 @@ void Expectation::count(const Passage& passage, bool sure) {
   if (sure && !passage.expired) ++(passage.delivered ? sure_delivered_ : sure_lost_);
   seeming_lost_ += passage.seems_lost ? 1 : 0;
   identical_ += passage.identical ? 1 : 0;
-  const bool is_wayless =
-      passage.has_several_ways && !passage.measurable && config::is_multicast({passage.flow.dst, 128});
-  wayless_ += is_wayless && !passage.identical && !passage.expired ? 1 : 0;
+  wayless_ += passage.is_wayless && !passage.identical && !passage.expired ? 1 : 0;
   near_copies_ += passage.near_copies;
   far_copies_ += passage.far_copies;
   measurable_ += sure && passage.measurable ? 1 : 0;

@@ -178,6 +178,7 @@ void RouteTruth::doubt_its_way(const Packet& packet, const SegmentEnds& ends, Na
                            ? !doubts.is_lasting && troubles_.leave_measurable(packet.sent.flow, entered, ends, false)
                            : !doubts.is_unclaimed || ends.segment != Segment::wan;
   passage.measurable = passage.measurable && is_owed && !passage.is_unjoined;
+  passage.is_wayless = packet.group != 0 && passage.has_several_ways && !passage.measurable && !doubts.is_declared;
 }
 
 Nanos RouteTruth::enter(std::span<const Packet> copies, const SegmentEnds& ends, Passage& passage) const {

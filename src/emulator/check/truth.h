@@ -39,9 +39,10 @@ struct Passage {
   bool borderline = false;        ///< The clocks cannot tell whether it was in time.
   bool is_beside_strays = false;  ///< It was lost, while strays came that it may have been taken for.
   bool has_several_ways = false;  ///< The captures do not show that it took this one.
-  bool is_unjoined = false;       ///< It is multicast, and its receiver has not been seen to get the group.
-  bool is_spare = false;          ///< It is no passage but a SpareFrame, which a row may have among its repeats.
-  bool witnessed = true;          ///< A probe that was not absent saw it, at any stage.
+  bool is_wayless = false;   ///< It is multicast, and is owed no fate because only `fed_by` or circuits could show it.
+  bool is_unjoined = false;  ///< It is multicast, and its receiver has not been seen to get the group.
+  bool is_spare = false;     ///< It is no passage but a SpareFrame, which a row may have among its repeats.
+  bool witnessed = true;     ///< A probe that was not absent saw it, at any stage.
   /// A right answer may put it in any one of these seconds. There are several only where the clock is not declared.
   Second first = 0;
   Second last = 0;

@@ -34,7 +34,11 @@ RouteWays::RouteWays(const Emulation& emulation, const Route& route) : emulation
   }
   for (auto& [number, group] : groups_) {
     group.feeders = hubs_;
-    if (emulation.scenario().network.find("fed_by") != std::string::npos) heed_fed_by(number, group);
+    if (const std::optional<Feeders> declared = declared_feeders(emulation, route.dst, number)) {
+      heed(*declared, group);
+    } else if (emulation.scenario().network.find("fed_by") != std::string::npos) {
+      heed_fed_by(number, group);
+    }
     for (const size_t index : emulation.sites()[route.src].routes) {
       const Route& other = emulation.routes()[index];
       if (other.src == route.src && other.dst != route.dst &&
@@ -51,10 +55,18 @@ void RouteWays::heed_fed_by(uint32_t number, Group& group) const {
     const auto feed =
         std::ranges::find(table.fed_by, config::id_of(site_name(route_.dst)), &config::Multicast::Feed::receiver);
     if (feed == table.fed_by.end() || std::ranges::none_of(table.groups, has_it)) continue;
-    group.may_come_direct = feed->by_source;
-    std::erase_if(group.feeders,
-                  [&](size_t hub) { return std::ranges::count(feed->hubs, config::id_of(site_name(hub))) == 0; });
+    Feeders declared{.has_source = feed->by_source};
+    for (size_t site = 0; site < emulation_.sites().size(); ++site) {
+      if (std::ranges::count(feed->hubs, config::id_of(site_name(site))) > 0) declared.hubs.insert(site);
+    }
+    heed(declared, group);
   }
+}
+
+void RouteWays::heed(const Feeders& declared, Group& group) const {
+  group.may_come_direct = declared.has_source || declared.hubs.contains(route_.src);
+  std::erase_if(group.feeders, [&](size_t hub) { return !declared.hubs.contains(hub); });
+  group.has_one_declared_feeder = group.feeders.size() + (group.may_come_direct ? 1 : 0) == 1;
 }
 
 void RouteWays::note_other_receiver(const Route& other, Group& group) const {
@@ -148,8 +160,8 @@ bool RouteWays::is_remembered(const Packet& packet, int stage, const Troubles& t
 /// For a missing packet: whether its sender has always come from the only hub, by a carrier that the source does not
 /// send it on, and that hub sent it nowhere else.
 bool RouteWays::keeps_to_one_hub(const Packet& packet, const Frames& frames) const {
-  const auto is_steady = [](const Detour& detour) {
-    return detour.rule.flow_share == 1 && detour.rule.from_s <= 0 && detour.rule.until_s == forever;
+  const auto is_steady = [&](const Detour& detour) {
+    return share_taking(route_, detour, packet.group) == 1 && detour.rule.is_always();
   };
   const Group& group = groups_.at(packet.group);
   return group.feeders.size() == 1 && (!group.may_come_direct || packet.via[1] != packet.via[2]) &&
@@ -256,6 +268,7 @@ WayDoubts RouteWays::doubts_of(const Packet& packet, const Troubles& troubles) {
     }
   }
   if (packet.group == 0) return doubts;
+  doubts.is_declared = groups_.at(packet.group).has_one_declared_feeder;
   note_arrival(packet, troubles);
   const bool edges_remember = is_remembered(packet, 3, troubles);
   doubts.is_unjoined = !edges_remember && !is_remembered(packet, 2, troubles);

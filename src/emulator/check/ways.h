@@ -7,6 +7,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "emulator/check/troubles.h"
+#include "emulator/layout.h"
 
 namespace sojourn::emulator {
 
@@ -29,6 +30,7 @@ struct WayDoubts {
   bool of_wan = false;     ///< The copy that left the source may be another receiver's.
   /// Several ways fit though all taps are healthy, and what they remember does not rule the others out.
   bool is_lasting = false;
+  bool is_declared = false;   ///< Its `fed_by` leaves one site from which its receiver can have had it.
   bool is_unclaimed = false;  ///< It went missing, and the hand-off that it was bound for cannot remember its sender.
   bool is_unjoined = false;   ///< No probe of the receiver can.
   bool is_unjoined_at_edges = false;
@@ -61,11 +63,13 @@ class RouteWays {
     /// What `fed_by` allows the receiver.
     bool may_come_direct = true;
     std::set<size_t> feeders;
+    bool has_one_declared_feeder = false;
     /// The routes to other receivers that share a hub with this one, less those that pass it alike.
     std::vector<const Route*> beside;
   };
 
   void heed_fed_by(uint32_t number, Group& group) const;
+  void heed(const Feeders& declared, Group& group) const;
   void note_other_receiver(const Route& other, Group& group) const;
   void add_frames(const Route& route, const Packet& packet, int stage, Frames& frames) const;
   [[nodiscard]] Frames frames_of(const Packet& packet) const;

@@ -13,13 +13,14 @@ using testing::ElementsAre;
 using WayCounts = std::array<int, 5>;
 
 /// East sends 80 packets to a group. The path that is counted ends at ops.
-std::map<Segment, WayCounts> way_counts_under(const std::string& receivers, const std::string& rules) {
+std::map<Segment, WayCounts> way_counts_under(const std::string& receivers, const std::string& rules,
+                                              const std::string& stream_keys = "") {
   const std::string text = fmt::format(R"(one_in = 1
       sites = {{ count = 4 }}
       traffic = {{ packets_per_second = 0, loss_share = 0 }}
-      stream = [{{ src = "east", dst = "{}", group = 1, per_second = 10 }}]
+      stream = [{{ src = "east", dst = "{}", group = 1, per_second = 10{} }}]
       {})",
-                                       receivers, rules);
+                                       receivers, stream_keys, rules);
   const EmulationPtr emulation = or_throw(Emulation::create(or_throw(parse_scenario(text, "ways")), 1));
   const Route& route = *std::ranges::find_if(emulation->routes(), [](const Route& one) {
     return site_name(one.src) == "east" && site_name(one.dst) == "ops";
@@ -55,6 +56,14 @@ TEST(RouteWays, AHubThatChangesTheCarrierOrServesOneReceiverLeavesOneWay) {
   EXPECT_THAT(way_counts_under("@(ops|south)", through_north("ops"))[Segment::leg], ElementsAre(160, 0, 160, 0, 0));
   EXPECT_THAT(way_counts_under("ops", through_north("ops", ", turn_round = true"))[Segment::leg],
               ElementsAre(160, 0, 160, 0, 0));
+}
+
+TEST(RouteWays, AStreamsFedBySendsAllItsFlowsOneWayAndDeclaresIt) {
+  const std::string hub = through_north("@(ops|south)", ", turn_round = true, flow_share = 0.5");
+  EXPECT_THAT(way_counts_under("@(ops|south)", hub, ", flows = 8, fed_by = 'hub'")[Segment::leg],
+              ElementsAre(160, 0, 160, 0, 0));
+  EXPECT_THAT(way_counts_under("@(ops|south)", hub, ", flows = 8, fed_by = 'source'")[Segment::leg],
+              ElementsAre(80, 0, 80, 0, 0));
 }
 
 TEST(RouteWays, FedByLeavesOneWay) {
