@@ -79,6 +79,12 @@ TEST_F(Simulation, KeepsEveryPromiseThroughHubsAndToReceivers) {
   expect_promises_kept(seeds / 20 + 1, {}, Mode::routes);
 }
 
+// Packets leave while a probe restarts, and arrive later than most of their lane's.
+TEST_F(Simulation, DoubtsNoTapForWhatLeftAsItRestarted) {
+  for (const uint64_t seed : {976100049, 976100291})
+    EXPECT_EQ(describe(seed, simulate(seed, {.mode = Mode::routes})), "");
+}
+
 // In the first second, a hub with no clock source moves on the axis by 25 ms.
 TEST_F(Simulation, KeepsAGroupsLegsAtAHubWhoseAxisMoves) {
   EXPECT_EQ(describe(184, simulate(184, {.mode = Mode::routes})), "");

@@ -70,6 +70,15 @@ TapFind sum_up(const Window& window, const Ledger& ledger, std::span<const Blind
            one_in_log2}};
 }
 
+/// Whether each may be a packet that left while the first stage was blind, and took a slower way than most do, as
+/// through a hub.
+bool may_have_left_unseen(const Window& window, std::span<const Blindness> misses) {
+  if (at_source(window.from) == at_source(window.to) || misses.size() > more_than_strays) return false;
+  const Spells blind(window.blindness(window.from, window.deep_slots(window.memory)));
+  return std::ranges::all_of(
+      misses, [&](const Blindness& miss) { return blind.find(miss.begin - usual_longest_delay, miss.end) != nullptr; });
+}
+
 /// The far probes at which more packets arrive after they left than before. A thin lane needs its witnesses for that.
 NodeSet probes_on_time(const Stretch& stretch) {
   ByNode<ptrdiff_t> votes;
@@ -149,7 +158,7 @@ std::vector<TapFind> inspect(Window& window, const Stretch& stretch, Leak& leak)
   if (ledger.strangers().empty() || may_be_stamped_early(window, stretch, ledger.strangers())) return {};
   std::vector<TapFind> finds;
   std::vector<Blindness> misses = misses_for_other_lanes(window, stretch, ledger);
-  if (!misses.empty()) finds.push_back(sum_up(window, ledger, misses));
+  if (!misses.empty() && !may_have_left_unseen(window, misses)) finds.push_back(sum_up(window, ledger, misses));
   // A tap that is given only arrivals may get one stray frame, and no later packet could clear it.
   if (ledger.matched() > 1)
     leak.misses = misses.empty() ? misses_of_lone_flows(window, stretch, ledger) : std::move(misses);
