@@ -26,6 +26,25 @@ DelayRange times_of(std::span<const Sighting> sightings) {
 
 Stage first_stage(const Window& window) { return window.route.track->first_stage(); }
 
+/// The near site's hand-offs that the verdict leaves out, since their circuits are idle in the window.
+NodeSet idle_handoffs(const Window& window) {
+  const Route& route = window.route;
+  const NodeSet near = route.stages[window.from];
+  return route.taps[first_of(near)].site & route.on_circuits & ~near & ~route.unusable;
+}
+
+/// Awaits the `idle` hand-offs if an edge got some of the second's bytes before the window, and no other hand-off did.
+void await_earlier_copies(Window& window, const NodeSet& idle, Time memory) {
+  const Track& track = *window.route.track;
+  if (idle == 0 || !window.require_deep(track, window.to, memory)) return;
+  const SlotRange before{window.deep_slots(memory).begin, window.slots.begin};
+  const auto came_by_one = [&](const Group* group) {
+    return !group->within(window.to, before).empty() && (probes_of(group->within(window.from, before)) & ~idle) == 0;
+  };
+  const auto has_such = [&](const Block& block) { return std::ranges::any_of(block.groups, came_by_one); };
+  if (std::ranges::any_of(track.blocks(window.from, window.own_slots), has_such)) window.require(idle, before);
+}
+
 }  // namespace
 
 bool Origins::look_back_for_copies(std::span<const Group* const> others) {
@@ -36,7 +55,8 @@ bool Origins::look_back_for_copies(std::span<const Group* const> others) {
   // A probe marks the bytes that pass it again. It cannot know of those that passed another.
   const auto blocks = track.blocks(window_.from, window_.own_slots);
   const bool is_marked = std::ranges::any_of(blocks, [](const Block& one) { return one.remarks.has_late_repeat(); });
-  if ((!is_marked && is_single(window_.route.stages[window_.from])) || !window_.require(upstream)) return false;
+  const NodeSet idle = idle_handoffs(window_);
+  if ((!is_marked && is_single(window_.route.stages[window_.from] | idle)) || !window_.require(upstream)) return false;
   const auto came_by_several = [&](const Group* group) {
     const auto near = group->within(window_.from, window_.slots);
     if (is_single(probes_of(near))) return false;
@@ -76,6 +96,7 @@ bool Origins::look_back_for_copies(std::span<const Group* const> others) {
     return false;
   const Time memory = window_.longest_memory();
   if (window_.require_deep(track, window_.from, memory)) memory_ = memory;
+  await_earlier_copies(window_, idle, memory);
   return memory_ > 0;
 }
 
