@@ -238,9 +238,9 @@ void StepBook::decide_without_wan(Packet& packet, const Missing& missing, NodeSe
     const Reason reason = missing.ruling->reason;
     packet.give_up(reason, missing.ruling->blamed);
     // Its host may be at this hub, so that it began no transit.
-    const bool may_have_moved = (reason == Reason::address_moved || reason == Reason::inconclusive) &&
-                                missing.from.role == Role::comes &&
-                                !itinerary_.was_to_cross(packet.group->flow, {missing.from});
+    const bool may_have_moved =
+        (reason == Reason::address_moved || reason == Reason::inconclusive || reason == Reason::unlisted_tunnel) &&
+        missing.from.role == Role::comes && !itinerary_.was_to_cross(packet.group->flow, {missing.from});
     packet.is_repeat |= missing.ruling->is_repeat || may_have_moved;
   } else if (end_blind != nullptr && !missing.ruling) {
     packet.give_up(end_blind->reason, end_blind->nodes);
