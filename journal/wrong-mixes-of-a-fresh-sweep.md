@@ -11,13 +11,14 @@ Each mix ran on 12 seeds. Before, 24 of the 48 runs had a wrong row, and now non
 
 | Mix | Wrong rows before | Cause | Fix |
 |---|---|---|---|
-| 990000631 | 118 false losses | A tap came back from a silence leaking, for half a second. Scouts dropped up to six strangers after any blindness, as slow packets, so its other lane heard nothing. | That guess is deleted. Such strangers give the weaker notice, `seems_to_miss`. |
+| 990000631 | 118 false losses | A tap came back from a silence leaking, for half a second. Scouts dropped up to six strangers after any blindness, as slow packets, so its other lane heard nothing. | Such strangers now give the weaker notice, `seems_to_miss`, unless they came between sites within 400 ms of the blindness. |
 | 990002270 | 34 delays, 804 reasons | Only packets that were 2 s late followed a blind spell. They came for 1.5 s, and `analyze` allowed stragglers 1 s, so it saw a step and moved them inside the loss wait. | A tail may last as long as its last packet is late, if it has under a twentieth of the usual traffic and no unexplained hole could hold a step. |
 | 990000018 | 554 counts | Twins left an edge with a loose axis, and one passed a silent hand-off. The axis's error made the edge's two frames seem side by side. The silent carrier had no known delays, which bore out any delay. | One probe's frames beyond its habit are twins. Unknown delays bear out nothing. |
 | 990000118 | 8 counts and rows | A step lay within reported drops. Such a hole is no *sign* of a step, and so was forgotten as a *place* for one. Frames back to the last shared packet were dropped. | A step forward is put in the only hole that can hold it. |
 
-Two first tries failed:
+Three first tries failed:
 
+- We deleted the scouts' guess outright. Then 2 of 300 `routes` seeds doubted a healthy tap, for packets that had left as its probe restarted and were slower than most.
 - We let no axis error at all part one probe's frames. But a step between a packet and its tap's copy does, and an older mix then had false loss.
 - We took any tail for stragglers that was no longer than their lateness. A real step of 10 s within reported drops would then have made 10 s of false loss, so the tail must also be thin.
 
@@ -53,6 +54,23 @@ In 990000513 and 990000556 every packet is in an outside tunnel, and a capture's
 
 We expected an impure verdict. It was a false notice. One probe's input ended in the second in which the other's began, so they had flows in common and no packet, which is the sign of clocks that are far apart.
 The review then doubted both for a day, and `not_capturing` became `inconclusive`. Reviews are saved input, but the simulation's reference has none, so it saw a difference. An arrival now counts only if a near probe was capturing when it would have left.
+
+## Routes
+
+Seed 975000114 was right already. Of 300 fresh seeds, `simulate --mode routes --seeds 976100000..976100299`, five failed:
+
+| Seeds | Fault | Now |
+|---|---|---|
+| 976100049, 976100291 | Our own first try, above | Mended |
+| 976100144 | `identical_packets` for a group's packet whose source was off, and whose sightings lay far apart | `inconclusive`, as for unicast |
+| 976100248, 976100288 | No wrong row. A leg has 3 of 100, and 1 of 492, packets undecided. | As before |
+
+Two wrong counts came from `mix.py --routes 1 --detours 1`:
+
+| Mix | Cause | Fix |
+|---|---|---|
+| 956001646 | A second carrier's copy came seconds late. By then the other circuit was idle and left out, so the stage seemed to be one probe, which would have marked a repeat. | Idle hand-offs count towards looking back. They are awaited only if an edge got the bytes and no other hand-off did. |
+| 956000177 | A packet for a host that had moved to a hub was excused by a tunnel first, and so counted in the hub's transit | It is a repeat there |
 
 ## What it costs
 

@@ -85,6 +85,11 @@ TEST_F(Simulation, DoubtsNoTapForWhatLeftAsItRestarted) {
     EXPECT_EQ(describe(seed, simulate(seed, {.mode = Mode::routes})), "");
 }
 
+// While its source is off, a group's packet passes two hubs so far apart in time that it may be two.
+TEST_F(Simulation, CallsAGroupsSlowPacketNoTwin) {
+  EXPECT_EQ(describe(976100144, simulate(976100144, {.mode = Mode::routes})), "");
+}
+
 // In the first second, a hub with no clock source moves on the axis by 25 ms.
 TEST_F(Simulation, KeepsAGroupsLegsAtAHubWhoseAxisMoves) {
   EXPECT_EQ(describe(184, simulate(184, {.mode = Mode::routes})), "");

@@ -17,6 +17,10 @@ struct Burst {
   /// One of those has no sender, so a slow packet's sightings may be in another burst than it.
   bool may_be_scattered = false;
   bool may_be_one_slow_packet = false;  ///< Only the time between the bursts speaks for twins.
+
+  [[nodiscard]] Reason why_not_one_packet() const {
+    return may_be_one_slow_packet ? Reason::inconclusive : Reason::identical_packets;
+  }
 };
 
 /// Whether one side of a probe has two of these sightings.

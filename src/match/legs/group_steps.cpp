@@ -5,7 +5,7 @@ namespace sojourn::match {
 void GroupFollower::follow(const Burst& burst) {
   const Heard heard = hear(burst);
   if (!is_owed(burst, heard)) return;
-  if (may_be_several(burst, heard)) return add_repeats(burst, heard, {.reason = Reason::identical_packets});
+  if (may_be_several(burst, heard)) return add_repeats(burst, heard, {.reason = burst.why_not_one_packet()});
   if (const Blindness* blind = hiding_a_twin(burst, heard)) return add_repeats(burst, heard, *blind);
   OwnCopies copies = arrivals_of(burst, heard);
   add_missing_copies(burst, heard, copies);

@@ -9,8 +9,7 @@ void StepBook::add_twin(const Burst& burst, const Visit& from, uint32_t count, b
   if (!is_own(from)) return;
   Packet& packet = packets_of(from).emplace_back(
       Packet{.sent = from.seen, .group = burst.group, .count = count, .fate = Fate::delivered, .is_repeat = is_repeat});
-  if (is_repeat || !is_delivered)
-    packet.give_up(burst.may_be_one_slow_packet ? Reason::inconclusive : Reason::identical_packets, only(from.node()));
+  if (is_repeat || !is_delivered) packet.give_up(burst.why_not_one_packet(), only(from.node()));
 }
 
 void StepBook::add_doubt(const Burst& burst, const Visit& from, const Blindness& why, bool is_repeat,
