@@ -62,7 +62,7 @@ Asking for digests with each status would be quicker, and would cost every reade
 | A shard is out of reach as the collector takes its first place | It takes none until every shard has answered. |
 | A page is cut inside a block | Pages hold whole blocks, and a cursor is a height in each shard. |
 
-No test had the API's stream on real collectors: the simulation's follower asks below it, and the stream's unit tests use a made-up cluster. `ClusterReaders` now follows it with four readers that change collectors, while collectors are killed, paused and cut off.
+No test had the API's stream on real collectors: the simulation's follower asks below it, and the stream's unit tests use a made-up cluster. `ClusterReaders` now follows it with four readers that change collectors, while collectors are killed, paused and cut off. No row was skipped or repeated in 36 seeds, of which six are kept.
 
 ## Undeclared groups
 

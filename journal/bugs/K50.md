@@ -13,3 +13,5 @@ Found by the project's own runs. `incidents_bench 24 40 10` missed 2.2% loss for
 **Left.** The bench now finds 133 of 143. Seven of the rest hit one path and lost 0 to 2 samples, which background loss also does, and three are listed with an end over 2 s off.
 
 **Tests.** `Incidents.LossThatIsSpreadOverASitesThinPathsIsOne`, `Incidents.SteadyLossOnASitesThinPathsIsNone`.
+
+**What is left is a limit of sampling.** `incidents_bench 24 40 10` still finds 133 of 143: seven single paths are not seen, and three losses or rises are timed 3 to 9 s off. A few lost samples are the same whether trouble or background took them. The list names such paths as `unjudged`, which `IncidentErrors.EveryIncidentOfADayOnThinPathsIsFoundOrItsPathIsNamed` holds on a smaller day.

@@ -18,3 +18,4 @@ At 1 in 64, with a try in 5 s, four runs gave 2, 2, 6 and 7 incidents, and 21 to
 
 **Since 0.6.0.** [Each second records](../second-states.md) whether its packets got through, so an outage lasts until one does, and takes in the tries around its lost samples.
 The tests are now `Timeline.TriesShowOneOutageHoweverFarApartWithinTheLongestSilence` and `test_a_dead_path_is_one_outage_however_seldom_its_senders_try`.
+That closed what was left, but for tries over 120 s apart, which docs/incidents.md lists as missed.
