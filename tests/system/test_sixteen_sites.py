@@ -1,5 +1,6 @@
 """A named hostile case on a larger network than its own."""
 
+import pytest
 from harness import ROOT, HarnessError, sojourn
 
 
@@ -13,6 +14,8 @@ def retransmissions_at_16_sites(folder, seed):
     return done
 
 
-def test_retransmissions_hide_no_loss(tmp_path):
-    done = retransmissions_at_16_sites(tmp_path, seed=1)
+@pytest.mark.parametrize("seed", [1, 2])
+def test_retransmissions_hide_no_loss(tmp_path, seed):
+    """At seed 2 a sample beside a lost one is overtaken, so that the taps' counts seem to lack nothing there."""
+    done = retransmissions_at_16_sites(tmp_path, seed)
     assert done.returncode == 0, done.stdout

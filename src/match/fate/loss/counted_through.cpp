@@ -70,12 +70,19 @@ struct Walk {
   std::optional<size_t> turn;  ///< The last one read in that slot.
 };
 
+/// How often the mean lack of some number of milestones falls by half a packet.
+enum class Steadiness : uint8_t {
+  ragged,
+  steady,   ///< So rarely that next to no loss is hidden.
+  flawless  ///< Never.
+};
+
 /// The milestones from one near probe to one far probe, from the window's start as far as they have been read.
 struct LackHistory {
   Walk walk;
   int64_t lack = 0;
-  std::vector<int64_t> sums{0};      ///< Running sums of their lacks.
-  std::map<size_t, bool> is_steady;  ///< By span.
+  std::vector<int64_t> sums{0};             ///< Running sums of their lacks.
+  std::map<size_t, Steadiness> steadiness;  ///< By span.
 };
 
 class TapCounts {
@@ -96,9 +103,11 @@ class TapCounts {
       rises += static_cast<int16_t>(after->lack - before->lack);
       const double rise = std::abs(static_cast<double>(rises) / static_cast<double>(span));
       if (rise > most_ragged) return false;
-      // A span that is steady by a hair may only seem so, and twice that has a margin. One milestone needs none.
-      if (std::has_single_bit(span) && rise < half_a_packet && is_steady(node, before->far, (span + 1) / 2))
-        return true;
+      if (!std::has_single_bit(span) || rise >= half_a_packet) continue;
+      // A span that is steady by a hair may only seem so, and twice that has a margin. One milestone has none, so it
+      // will do only where no packet is seen to overtake.
+      const Steadiness needed = span == 1 ? Steadiness::flawless : Steadiness::steady;
+      if (steadiness_of(node, before->far, (span + 1) / 2) >= needed) return true;
     }
     return false;
   }
@@ -153,10 +162,9 @@ class TapCounts {
     return history.sums.size() >= sums;
   }
 
-  /// Whether the mean lack of so many milestones falls by half a packet so rarely that next to no loss is hidden.
-  bool is_steady(Node near, Node far, size_t span) {
+  Steadiness steadiness_of(Node near, Node far, size_t span) {
     LackHistory& history = histories_.try_emplace({near, far}, Walk{near, 1, window_.slots.begin}).first->second;
-    const auto [known, is_new] = history.is_steady.try_emplace(span);
+    const auto [known, is_new] = history.steadiness.try_emplace(span);
     if (!is_new) return known->second;
     // A missing sample lies between two gaps, and a fall in either would hide it.
     constexpr size_t places_for_each_fall = 2 * losses_for_each_hidden;
@@ -168,7 +176,8 @@ class TapCounts {
       const auto rise = static_cast<double>(sums[2 * span] - 2 * sums[span] + sums[0]);
       falls += rise <= -half_a_packet * static_cast<double>(span) ? 1 : 0;
     }
-    return known->second = places >= std::max(long_run * span, falls * places_for_each_fall);
+    if (places < std::max(long_run * span, falls * places_for_each_fall)) return known->second = Steadiness::ragged;
+    return known->second = falls > 0 ? Steadiness::steady : Steadiness::flawless;
   }
 
   const Window& window_;
