@@ -1,0 +1,98 @@
+#include "match/fate/loss/tunnel_shortfall.h"
+
+#include <cmath>
+
+namespace sojourn::match {
+namespace {
+
+/// Nothing if a probe did not count them.
+std::optional<Series> packets_counted_at(const Window& window, Stage stage) {
+  Series packets(window.slots);
+  for (const Block& block : window.route.track->blocks(stage, window.slots)) {
+    if (!block.evidence.traffic && !block.groups.empty()) return std::nullopt;
+    packets.add(block.slot, static_cast<int64_t>(block.evidence.traffic.value_or(batch::Traffic()).packets));
+  }
+  return packets;
+}
+
+/// A count up to some time. The packets of that time's slot may have come before it or after.
+struct CountSoFar {
+  CountSoFar(const Series& packets, Slot first, Time at) {
+    const Slot slot = slot_holding(at);
+    const double share = static_cast<double>(at - time_of(slot)) / slot_time;
+    const auto in_slot = static_cast<double>(packets[slot]);
+    likeliest = static_cast<double>(packets.sum({first, slot})) + share * in_slot;
+    variance = in_slot * share * (1 - share);
+  }
+
+  double likeliest = 0;
+  double variance = 0;
+};
+
+/// About how many of the frames that the near stage counted were further copies of a packet.
+double copies_counted_near(const Window& window) {
+  double copies = 0;
+  for (const Block& block : window.route.track->blocks(window.from, window.slots)) {
+    for_each_group(block.groups, [&](const Group& group) {
+      const auto sent = group.within(window.from, window.slots);
+      for (const Sighting& seen : sent) {
+        const bool is_another_taps = seen.node != sent.front().node;
+        if (block.holds(seen)) copies += std::ldexp(seen.copies + (is_another_taps ? 1 : 0), seen.one_in_log2);
+      }
+    });
+  }
+  return copies;
+}
+
+}  // namespace
+
+TunnelShortfall::TunnelShortfall(const Window& window, Ledger& ledger, const Series& frames)
+    : window_(window), ledger_(ledger), frames_(frames) {
+  std::optional<Series> left = packets_counted_at(window, window.from);
+  std::optional<Series> came = packets_counted_at(window, window.to);
+  if (!left || !came || ledger.matched() == 0 || !window.blindness(window.to, window.slots).empty()) return;
+  left_ = std::move(*left);
+  came_ = std::move(*came);
+  const Time first = time_of(window.slots.begin + 1);
+  const Time last = time_of(slot_holding(std::min(ledger.missing_until(), window.end() - ledger.median_delay())));
+  double of_crossing_flows = 0;
+  for (const Loose& one : ledger.unarrived()) {
+    if (one.account->trail.matched.empty()) continue;
+    missing_[one.account].push_back(one.at);
+    if (one.at >= first && one.at < last) of_crossing_flows += ledger.weight_of(one);
+  }
+  const double lost = least_lost(first, last);
+  has_room_ = last >= time_of(window.own_slots.end) && lost >= std::max(of_crossing_flows, 1.0) &&
+              lost - copies_counted_near(window) >= of_crossing_flows;
+}
+
+double TunnelShortfall::least_lost(Time first, Time last) const {
+  constexpr double deviations = 3;
+  const Slot begin = window_.slots.begin;
+  const CountSoFar before(came_, begin, first + ledger_.median_delay());
+  const CountSoFar after(came_, begin, last + ledger_.median_delay());
+  return static_cast<double>(left_.sum({slot_holding(first), slot_holding(last)})) -
+         (after.likeliest - before.likeliest) - deviations * std::sqrt(before.variance + after.variance);
+}
+
+bool TunnelShortfall::has_frames_about(Time sent) const {
+  const Slot due = slot_holding(sent + ledger_.median_delay());
+  return frames_.sum({due - 1, due + 2}) > 0;
+}
+
+bool TunnelShortfall::nothing_came_for(Time sent) const {
+  return came_[slot_holding(sent + ledger_.median_delay())] == 0;
+}
+
+bool TunnelShortfall::includes(const Packet& packet) {
+  if (!has_room_ || packet.stands_in) return false;
+  const Time sent = packet.sent->at();
+  const Account& flow = ledger_.account_of(packet.group->flow);
+  const auto [before, after] = flow.trail.matches_around(sent);
+  if (!before || !after || !has_frames_about(*before) || !has_frames_about(*after)) return false;
+  const std::vector<Time>& missing = missing_[&flow];
+  const auto run = std::ranges::upper_bound(missing, *after) - std::ranges::lower_bound(missing, *before);
+  return run == 1 || nothing_came_for(sent);
+}
+
+}  // namespace sojourn::match

@@ -1,0 +1,41 @@
+// A busy tunnel between the two sites has a frame in every packet's wait, so by its frames alone nothing is ever lost
+// beside it. But the far stage counts those frames among the direction's packets. What it lacks against the near
+// stage's count was therefore lost, in the tunnel or outside it (journal/loss-beside-a-tunnel.md).
+//
+// The count does not say whose packets those were. They are taken to be those of the flows that cross in the clear, and
+// only if the count has a lost packet for each.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/volumes.h"
+#include "match/fate/packet.h"
+
+namespace sojourn::match {
+
+class TunnelShortfall {
+ public:
+  /// `frames` are the tunnels' at the far stage.
+  TunnelShortfall(const Window& window, Ledger& ledger, const Series& frames);
+
+  /// Whether the count has room for this missing packet's loss, and its flow crossed beside the tunnel on both sides of
+  /// it. It must be the only one between those, or have been due while nothing at all came.
+  [[nodiscard]] bool includes(const Packet& packet);
+
+ private:
+  /// Of the packets that left from `first` to `last`, sampled or not.
+  [[nodiscard]] double least_lost(Time first, Time last) const;
+  [[nodiscard]] bool has_frames_about(Time sent) const;
+  [[nodiscard]] bool nothing_came_for(Time sent) const;
+
+  const Window& window_;
+  Ledger& ledger_;
+  const Series& frames_;
+  Series left_;
+  Series came_;
+  bool has_room_ = false;
+  boost::unordered_flat_map<const Account*, std::vector<Time>> missing_;  // Of the flows that cross, in order.
+};
+
+}  // namespace sojourn::match

@@ -1,0 +1,66 @@
+"""Half of the flows are in the lane's own tunnel, which only the far tap sees. Its count shows how many were lost."""
+
+import random
+
+import pytest
+from frames import plain
+from players import analyze
+from taps import MS, S, T0, World
+from test_cover_limits import encrypted
+from test_odd_captures import totals
+
+FLOWS = 20
+RATE = 2000
+
+
+def is_of_a_tunnelled_flow(n):
+    return n % FLOWS >= FLOWS // 2
+
+
+def half_in_a_tunnel(is_dropped, is_tunnelled=is_of_a_tunnelled_flow, one_in=1, slower=0):
+    world, frames = World({"a": "h1", "b": "h1"}, one_in=one_in), 0
+    for n in range(10 * RATE):
+        time, packet = T0 + n * S // RATE, world.packet("a", "b", src_port=7000 + n % FLOWS)
+        world.send(time, "a", "b", packet, wan=20 * MS, reach=1 if is_dropped(n) or is_tunnelled(n) else 2)
+        if is_tunnelled(n) and not is_dropped(n):
+            frames += 1
+            world.taps["b-h1"].hear(time + 20 * MS + slower, plain(encrypted(frames, ("10.1.0.1", "10.2.0.1"))))
+    world.chatter(T0 - S, T0 + 14 * S)
+    return world
+
+
+def some_of_the_middle(share):
+    """Their verdicts read neither the beginning of the traffic nor its end."""
+    return set(random.Random(1).sample(range(3 * RATE, 7 * RATE), round(share * 4 * RATE)))
+
+
+@pytest.mark.parametrize("slower", [0, 600 * MS])
+def test_the_scattered_loss_of_the_other_flows_is_found(tmp_path, slower):
+    dropped = some_of_the_middle(0.02)
+    in_the_clear = sum(not is_of_a_tunnelled_flow(n) for n in dropped)
+    found = totals(analyze(half_in_a_tunnel(dropped.__contains__, slower=slower), tmp_path))
+    assert 0.9 * in_the_clear <= found["lost"] <= in_the_clear
+
+
+@pytest.mark.parametrize("seconds", [1, 2])
+def test_their_loss_in_a_short_outage_is_found(tmp_path, seconds):
+    found = totals(analyze(half_in_a_tunnel(lambda n: 4 * RATE <= n < (4 + seconds) * RATE), tmp_path))
+    assert 0.7 * seconds * RATE / 2 <= found["lost"] <= seconds * RATE
+
+
+@pytest.mark.parametrize("one_in", [1, 16])
+def test_their_odd_packets_that_take_the_tunnel_are_not_lost(tmp_path, one_in):
+    strays = some_of_the_middle(0.02)
+    world = half_in_a_tunnel(lambda n: False, lambda n: is_of_a_tunnelled_flow(n) or n in strays, one_in)
+    assert totals(analyze(world, tmp_path))["lost"] == 0
+
+
+def test_an_odd_packet_in_the_place_of_one_that_the_tunnel_lost_gives_the_same_captures():
+    """So the count of the path's losses is right in both cases, and the flow that it is booked to only in the first."""
+    clear, tunnelled = 4 * RATE + FLOWS // 2 - 1, 4 * RATE + FLOWS // 2
+    lost = half_in_a_tunnel(lambda n: n == clear)
+    swapped = half_in_a_tunnel(lambda n: n == tunnelled, lambda n: is_of_a_tunnelled_flow(n) or n == clear)
+    far = swapped.taps["b-h1"]
+    due = T0 + clear * S // RATE + 20 * MS
+    far.frames = [(time + S // RATE * (time == due), frame) for time, frame in far.frames]
+    assert all(sorted(lost.taps[tap].frames) == sorted(swapped.taps[tap].frames) for tap in lost.taps)
