@@ -85,17 +85,15 @@ void RouteChecker::check_next(std::span<const Row> rows) {
     const std::vector<size_t>& near_taps = truth_.entrances(ends.segment);
     Totals& totals = totals_[static_cast<size_t>(ends.segment)];
     std::vector<Cells> cells(near_taps.size());
-    std::vector<FlowKey> uncontrolled;
-    if (emulation_.scenario().one_in > 1 && !emulation_.scenario().is_auto)
-      uncontrolled = totals.uncontrolled.mark(second_, passages[static_cast<size_t>(ends.segment)]);
+    std::vector<FlowKey> pinged_in_vain;
     if (emulation_.scenario().one_in == 1)
-      uncontrolled = totals.unseen_subnets.pinged_in_vain(passages[static_cast<size_t>(ends.segment)]);
+      pinged_in_vain = totals.unseen_subnets.pinged_in_vain(passages[static_cast<size_t>(ends.segment)]);
     for (const Passage& passage : passages[static_cast<size_t>(ends.segment)]) expect(passage, cells, totals);
     const Doubts doubts = doubts_among(passages[static_cast<size_t>(ends.segment)]);
     for (const Row& row : rows) {
       if (row.segment != ends.segment) continue;
       place(row, ends, cells, totals);
-      judge_causes(row, ends, doubts, uncontrolled);
+      judge_causes(row, ends, doubts, pinged_in_vain);
       ++placed;
     }
     for (size_t ordinal = 0; ordinal < cells.size(); ++ordinal) {
@@ -169,10 +167,10 @@ void RouteChecker::place(const Row& row, const SegmentEnds& ends, std::vector<Ce
 }
 
 void RouteChecker::judge_causes(const Row& row, const SegmentEnds& ends, Doubts doubts,
-                                std::span<const FlowKey> uncontrolled) {
-  const bool lacks_a_control = row.flow ? std::ranges::count(uncontrolled, *row.flow) > 0 : !uncontrolled.empty();
+                                std::span<const FlowKey> pinged_in_vain) {
+  const bool has_such_pings = row.flow ? std::ranges::count(pinged_in_vain, *row.flow) > 0 : !pinged_in_vain.empty();
   for (const match::Cause& cause : row.unknown_because) {
-    if (lacks_a_control && cause.reason == Reason::inconclusive && cause.probe != row.from) continue;
+    if (has_such_pings && cause.reason == Reason::inconclusive && cause.probe != row.from) continue;
     if (truth_.troubles().bear_out(cause, row, ends, doubts)) continue;
     score_.report(Fault::false_cause, fmt::format("{} s in, {} at {} is untrue: {}", second_ - emulation_.start(),
                                                   name_of(cause.reason), cause.probe, json_of(row)));

@@ -4,7 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "emulator/check/expectation.h"
-#include "emulator/check/uncontrolled.h"
+#include "emulator/check/truth.h"
 #include "emulator/check/unseen_subnets.h"
 
 namespace sojourn::emulator {
@@ -41,7 +41,6 @@ class RouteChecker {
     Dues dues;  ///< From each second's flow rows. The flows' totals replace it where they are kept.
     bool may_fall_short = false;
     uint64_t losses_beside_strays = 0;
-    UncontrolledLosses uncontrolled;
     UnseenSubnets unseen_subnets;
     bool shed = false;
     bool may_be_withheld = false;
@@ -52,9 +51,9 @@ class RouteChecker {
   void expect(const Passage& passage, std::vector<Cells>& cells, Totals& totals);
   void place(const results::Row& row, const SegmentEnds& ends, std::vector<Cells>& cells, Totals& totals);
   void judge(Cells& cells, const SegmentEnds& ends, size_t from, Totals& totals);
-  /// `uncontrolled` are the flows of the second's UncontrolledLosses, or of its pings to UnseenSubnets.
+  /// `pinged_in_vain` are the flows of the second's pings to UnseenSubnets.
   void judge_causes(const results::Row& row, const SegmentEnds& ends, Doubts doubts,
-                    std::span<const FlowKey> uncontrolled);
+                    std::span<const FlowKey> pinged_in_vain);
   void judge_agreement(const Cells& cells);
   [[nodiscard]] bool may_be_withheld(const Cell& path, size_t from) const;
   [[nodiscard]] bool has_good_clocks(const Tap& from, const SegmentEnds& ends) const;
