@@ -9,6 +9,7 @@ namespace sojourn::batch {
 namespace {
 
 constexpr size_t most_named_steady_cores = 8;
+constexpr uint8_t specimens_follow = 1;
 constexpr unsigned ordinal_bits = 16;
 constexpr unsigned ordinal_order_bits = 4;
 
@@ -30,7 +31,47 @@ ByteView skip_to_waymarks(ByteReader& in) {
   return in.sized();
 }
 
+/// What is still true of a slice that gains or loses records.
+Headcount unordered_part_of(const Evidence& evidence) {
+  Headcount whole = headcount_in(evidence);
+  return {std::move(whole.steady), std::move(whole.servers)};
+}
+
+/// What follows the Headcount.
+ByteView tail_of_headcount(const Evidence& evidence) {
+  ByteReader in(evidence.headcount);
+  std::ignore = skip_to_waymarks(in);
+  std::vector<Tie> ties;
+  get(in, ties);
+  return in.failed() ? ByteView() : in.rest();
+}
+
+void append_to_headcount(ByteView tail, Evidence& evidence) {
+  if (evidence.headcount.empty() && !tail.empty()) {
+    ByteWriter out;
+    put(out, Headcount());
+    evidence.headcount = out.take();
+  }
+  evidence.headcount.insert(evidence.headcount.end(), tail.begin(), tail.end());
+}
+
 }  // namespace
+
+Specimens::Specimens(const Evidence& evidence) {
+  const ByteView tail = tail_of_headcount(evidence);
+  are_listed_ = tail.size() % specimen_bytes == 1 && tail.front() == specimens_follow;
+  if (are_listed_) bytes_ = tail.subspan(1);
+}
+
+void Specimens::append(std::span<const Specimen> specimens, Evidence& evidence) {
+  ByteWriter out;
+  out.fixed(specimens_follow);
+  for (const Specimen& one : specimens) {
+    out.fixed(one.name);
+    out.fixed(one.mark);
+  }
+  append_to_headcount(out.view(), evidence);
+}
 
 Bytes encode_headcount(const Headcount& headcount) {
   if (headcount == Headcount()) return {};
@@ -83,13 +124,13 @@ std::vector<SteadyCore> sum_steady_cores(std::vector<SteadyCore> some) {
 }
 
 void drop_ordinals(Evidence& evidence, const Evidence& other) {
-  Headcount headcount = headcount_in(evidence);
-  headcount.ordinals.clear();
-  headcount.waymarks.clear();
-  headcount.ties.clear();
+  Headcount headcount = unordered_part_of(evidence);
   std::ranges::copy(steady_cores_in(other), std::back_inserter(headcount.steady));
-  evidence.headcount = encode_headcount(headcount);
+  const Evidence before{.headcount = std::exchange(evidence.headcount, encode_headcount(headcount))};
+  append_to_headcount(tail_of_headcount(before), evidence);
 }
+
+Bytes headcount_when_shed(const Evidence& evidence) { return encode_headcount(unordered_part_of(evidence)); }
 
 Bytes encode_ordinals(std::span<const uint16_t> ordinals) {
   const unsigned mean_gap = static_cast<uint16_t>(ordinals.back() - ordinals.front()) / ordinals.size();

@@ -1,12 +1,30 @@
 #include "batch/headcounter.h"
 
+#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <numeric>
+
+#include "packet/specimens.h"
 
 namespace sojourn::batch {
 namespace {
 
 /// The lengths and the mark around a headcount's parts.
 constexpr size_t headcount_frame_bytes = 8;
+/// For a batch with no budget, as of a file.
+constexpr size_t most_bytes_of_specimens = 1 << 18;
+
+/// Of the candidates, which it sorts, each flow's lowest.
+std::vector<Specimen> lowest_of_each_flow(std::vector<uint64_t>& candidates) {
+  boost::sort::pdqsort_branchless(candidates.begin(), candidates.end());
+  candidates.erase(std::ranges::unique(candidates).begin(), candidates.end());
+  constexpr size_t each = packet::specimens_of_a_flow;
+  std::vector<Specimen> lowest;
+  for (const uint64_t candidate : candidates) {
+    const Specimen one{static_cast<uint32_t>(candidate >> 32), static_cast<uint16_t>(candidate)};
+    if (lowest.size() < each || lowest[lowest.size() - each].name != one.name) lowest.push_back(one);
+  }
+  return lowest;
+}
 
 }  // namespace
 
@@ -24,6 +42,7 @@ void Headcounter::begin(std::span<Draft> drafts, const Sidelights& sidelights) {
     counted.steady.clear();
     counted.servers.clear();
     counted.ordinals.clear();
+    counted.specimens.clear();
     counted.waymarks = {};
     counted.ties.clear();
   }
@@ -90,6 +109,25 @@ bool Headcounter::write(size_t allowance) {
     drafts_[index++].slice.evidence.headcount = encode_headcount(headcount);
   }
   return lists_servers;
+}
+
+void Headcounter::add_specimens(std::span<const packet::SpecimenFrame> frames, size_t allowance) {
+  allowance = std::min(allowance, most_bytes_of_specimens);
+  for (const packet::SpecimenFrame& frame : frames) {
+    if (Counted* counted = find(frame.peer, frame.direction))
+      counted->specimens.push_back(uint64_t{frame.name} << 32 | uint32_t{frame.rank} << 16 | frame.mark);
+  }
+  std::vector<size_t> order(drafts_.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](size_t index) { return counted_[index].specimens.size(); });
+  for (const size_t index : order) {
+    if (!is_own(drafts_[index].direction)) continue;
+    const std::vector<Specimen> specimens = lowest_of_each_flow(counted_[index].specimens);
+    const size_t bytes = headcount_frame_bytes + specimen_bytes * specimens.size();
+    if (bytes > allowance) return;
+    allowance -= bytes;
+    Specimens::append(specimens, drafts_[index].slice.evidence);
+  }
 }
 
 }  // namespace sojourn::batch

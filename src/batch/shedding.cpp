@@ -160,7 +160,7 @@ void remove_shed_evidence(Slice& slice) {
   evidence.witnesses.clear();
   evidence.witness_zero_bits.reset();
   evidence.sizes.clear();
-  drop_ordinals(evidence);
+  evidence.headcount = headcount_when_shed(evidence);
   if (evidence.incomplete.empty()) return;
   boost::unordered_flat_set<NoteKey> kept;
   for (const Record& record : slice.records) kept.insert(key_of(record));
@@ -208,9 +208,7 @@ bool shed_to_fit(std::span<Draft> drafts, size_t budget_bytes) {
   for (const Draft& draft : drafts) {
     const Evidence& evidence = draft.slice.evidence;
     fixed_bits += packet::core_bits * draft.slice.shared_cores.size();
-    Evidence once_shed{.headcount = evidence.headcount};
-    drop_ordinals(once_shed);
-    fixed_bits += 8 * once_shed.headcount.size();
+    fixed_bits += 8 * headcount_when_shed(evidence).size();
     fixed_bits += slice_bits + piece_bits * (evidence.pieces.size() -
                                              std::min(evidence.pieces.size(), 2 * evidence.incomplete.size()));
   }

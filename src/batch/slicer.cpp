@@ -477,6 +477,9 @@ void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t 
     state.headcounter.begin(state.drafts, sidelights);
     if (has_room) state.headcounter.note_ties(ties_among(records, header.clock), share);
     header.later_additions.value.lists_servers = state.add_headcounts(records, skips_packets && has_room ? share : 0);
+    // Specimens also leave room for catching up.
+    if (!is_auto && skips_packets && state.spare_bytes >= 4 * share)
+      state.headcounter.add_specimens(sidelights.specimens, share);
   }
 
   if (!is_auto) state.shared_cores.begin_slot(wire_budget_bytes, loss_wait);

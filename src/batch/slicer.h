@@ -15,6 +15,7 @@ struct Sidelights {
   std::span<const packet::Trace> traces;
   std::span<const packet::TunnelFrame> tunnel_frames;
   std::span<const packet::SteadyFrames> steady_frames;
+  std::span<const packet::SpecimenFrame> specimens;
   Level level = levels_of_this_release().newest;  ///< The one in force.
 };
 

@@ -48,7 +48,9 @@ enum class Fate : uint8_t { skipped, hashed, traced, unusual };
 
 /// How a frame on a lane was counted.
 struct Ticket {
-  uint16_t direction = 0;  ///< Its way, or a hash of its route if it is in transit.
+  static constexpr uint16_t in_transit = 0x8000;
+
+  uint16_t direction = 0;  ///< Its way, or `in_transit` and a hash of its route.
   uint16_t ordinal = 0;    ///< As in Sample. 0 in transit.
   uint64_t tally = 0;      ///< The same.
 };
@@ -179,7 +181,7 @@ class Admission {
                                     Sampled& out) {
     if (!route.is_lane_of(home_)) {
       transit_census_.count(route, 1, bytes_of(carrier), hop_limit_of(carrier));
-      ticket_ = {static_cast<uint16_t>((route.src * 0x9e3779b1U + route.dst * 0x85ebca6bU) >> 16)};
+      ticket_ = {static_cast<uint16_t>((route.src * 0x9e3779b1U + route.dst * 0x85ebca6bU) >> 16 | Ticket::in_transit)};
       if (!declared_.is_table(route.dst)) return;
       if (!declared_.receives(route.dst)) return group_watch_.note_arrival(carrier, frame.stamp, out.group_signs);
       route.dst = home_;

@@ -50,6 +50,11 @@ inline bool is_service_trace(const Trace& trace) {
   return trace.kind == OffLane::extra && ~trace.digest << portable_bits == 0 && trace.port >> port_tag_bits == 0;
 }
 
+inline bool is_syn_without_id(const IpPacket& packet) {
+  constexpr uint8_t syn = 0x02;
+  return packet.proto == protocol::tcp && packet.id == 0 && packet.held > 13 && (packet.transport[13] & syn) != 0;
+}
+
 /// Picks the packets of each service until it has more than a few in a slot's time, and then none for some seconds.
 class QuietServices {
  public:
@@ -82,10 +87,6 @@ class QuietServices {
     uint16_t packets = 0;
   };
 
-  static bool is_syn_without_id(const IpPacket& packet) {
-    constexpr uint8_t syn = 0x02;
-    return packet.proto == protocol::tcp && packet.id == 0 && packet.held > 13 && (packet.transport[13] & syn) != 0;
-  }
   [[gnu::always_inline]] static uint16_t service_in(const uint8_t* transport) {
     return port_tag(std::min(load_be16(transport), load_be16(transport + 2)));
   }

@@ -7,6 +7,7 @@
 #include "packet/quiet_services.h"
 #include "packet/renamed_copies.h"
 #include "packet/shortcut.h"
+#include "packet/specimens.h"
 #include "packet/steady_cores.h"
 
 namespace sojourn::packet {
@@ -41,6 +42,15 @@ struct Sampler::State {
     CheckBasis check_basis;
     Trace trace;
     std::optional<Trimmings> as_tunnelled;  ///< For a second trace, in case a tunnel on a lane was its flow.
+  };
+
+  /// A packet that is open to a device which changes what selection hashes. Its ports are as they lie in memory.
+  struct OpenRow {
+    uint32_t src = 0;  ///< As for specimen_name().
+    uint32_t dst = 0;
+    uint32_t ports = 0;
+    uint16_t row = 0;
+    bool is_to_group = false;
   };
 
   explicit State(const SamplerSettings& settings)
@@ -80,6 +90,8 @@ struct Sampler::State {
     const std::span<const HashBlock> hashes = selection.finish(rows);
     if (!admission.census().singled_out().empty()) describe_unsampled(hashes, out);
     if (level >= level_with_headcounts) find_steady_rows(hashes);
+    if (level >= level_with_headcounts && network->one_in > 1) pick_specimens(hashes, out);
+    open_row_count = 0;
     keep_selected(hashes, out);
     if (!admission.only_mirrored().empty()) name_only_mirrored(out);
     if (!admission.perhaps_proxied().empty()) trace_datagrams(out);
@@ -143,6 +155,7 @@ struct Sampler::State {
     if (fate == Fate::hashed) [[likely]] {
       admission.blind_spots().note_lane_packet(frame, {});
       quiet_services.note_if_datagram(plain_packet<Ipv6>(start), frame);
+      note_if_open(row, plain_packet<Ipv6>(start));
     } else if (fate != Fate::traced) {
       return fate;
     }
@@ -154,16 +167,49 @@ struct Sampler::State {
   [[SOJOURN_AVX2, gnu::always_inline]] void set_quickly(const Frame& frame, Fate fate, size_t row, const IpStart& start,
                                                         const Recipe* recipe) {
     if (!shortcut.set<Ipv6, true>(selection, row, start, recipe) && fate == Fate::hashed) [[unlikely]]
-      note_if_syn<Ipv6>(frame, start.header, start.held);
+      note_if_syn<Ipv6>(frame, row, start.header, start.held);
   }
 
   template <bool Ipv6>
-  [[gnu::noinline]] void note_if_syn(const Frame& frame, const uint8_t* header, uint32_t held) {
-    note_if_syn(frame, plain_packet<Ipv6>({header, held}));
+  [[gnu::noinline]] void note_if_syn(const Frame& frame, size_t row, const uint8_t* header, uint32_t held) {
+    note_if_syn(frame, row, plain_packet<Ipv6>({header, held}));
   }
-  void note_if_syn(const Frame& frame, const IpPacket& packet) {
+  void note_if_syn(const Frame& frame, size_t row, const IpPacket& packet) {
+    if (is_syn_without_id(packet) && !packet.is_multicast()) {
+      const auto folded = [&](const uint8_t* address) {
+        const auto word = [&](int index) { return load<uint32_t>(address + 4 * index); };
+        return packet.ipv6 ? word(0) ^ word(1) ^ word(2) ^ word(3) : word(0);
+      };
+      open_rows[open_row_count++] = {folded(packet.src), folded(packet.dst), load<uint32_t>(packet.transport),
+                                     static_cast<uint16_t>(row)};
+    }
     if (is_bare_syn(packet, admission.hashed_limit())) bare_syns.push_back(&frame);
     quiet_services.note_if_syn(packet, frame);
+  }
+
+  /// TCP and UDP are mixed, so the protocol has no branch of its own.
+  [[gnu::always_inline]] void note_if_open(size_t row, const IpPacket& packet) {
+    if (packet.ipv6 || packet.held < 4) return;
+    open_rows[open_row_count] = {load<uint32_t>(packet.src), load<uint32_t>(packet.dst),
+                                 load<uint32_t>(packet.transport), static_cast<uint16_t>(row), packet.is_multicast()};
+    open_row_count += packet.proto == protocol::udp ? 1 : 0;
+  }
+
+  void pick_specimens(std::span<const HashBlock> hashes, Sampled& out) {
+    const uint32_t base_one_in = uint32_t{1} << admission.rates().base_log2();
+    for (const OpenRow& open : std::span(open_rows).first(open_row_count)) {
+      const HashBlock hash = hashes[open.row];
+      const Way way = tickets[open.row].direction;
+      if (passes(hash, base_one_in) || way >= 2 * network->sites.size()) continue;
+      const uint32_t ports = __builtin_bswap32(open.ports);
+      const uint32_t name = specimen_name(open.src, open.dst, ports >> 16, ports);
+      const auto rank = static_cast<uint16_t>(hash >> 32);
+      const Nanos stamp = candidates[open.row]->stamp;
+      if (!specimens.picks(name, rank, stamp) || open.is_to_group) continue;
+      const auto [peer, direction] = filing_of(*network, way);
+      out.specimens.push_back(
+          {stamp, static_cast<config::SiteId>(peer), name, rank, static_cast<uint16_t>(hash >> 48), direction});
+    }
   }
 
   /// Reads the header again, so that the usual path can keep what it read in registers.
@@ -227,6 +273,7 @@ struct Sampler::State {
     if (fate == Fate::hashed) {
       blind_spots.note_lane_packet(frame, {is_mirrored, blind_spots.is_mirror_between_sites(tunnel)});
       quiet_services.note_if_datagram(packet, frame);
+      note_if_open(row, packet);
     }
     if (fate != Fate::skipped) [[likely]]
       set_quickly<Ipv6>(frame, fate, row, start, recipe);
@@ -245,7 +292,8 @@ struct Sampler::State {
     if (sighting.one_in_log2 != admission.rates().base_log2()) watched.emplace_back(row, sighting.one_in_log2);
     if (fate == Fate::traced) return true;
     quiet_services.note_if_datagram(packet, frame);
-    note_if_syn(frame, packet);
+    note_if_open(row, packet);
+    note_if_syn(frame, row, packet);
     if (sighting.is_fragment) first_fragments.emplace_back(row, out.fragments.size() - 1);
     if (packet.length > longest_ordinary) admission.note_if_large(frame.stamp, sighting, out);
     return true;
@@ -492,6 +540,9 @@ struct Sampler::State {
   std::array<Fate, KeyedHash::most_rows> fates{};      ///< Of each row's packet.
   std::array<Ticket, KeyedHash::most_rows> tickets{};  ///< Of each row that is on a lane.
   std::vector<uint8_t> steady_rows;
+  SpecimenPicker specimens;
+  std::array<OpenRow, KeyedHash::most_rows> open_rows{};
+  size_t open_row_count = 0;
   std::array<Pending, KeyedHash::most_rows> pending{};      ///< For each row of `digest`.
   std::vector<std::pair<uint8_t, uint8_t>> watched;         ///< Each row with a rate of its own, and that rate.
   std::vector<std::pair<uint8_t, size_t>> first_fragments;  ///< Each one's row, and its index in Sampled::fragments.

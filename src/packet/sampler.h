@@ -134,6 +134,16 @@ struct SteadyFrames {
   uint32_t packets = 0;
 };
 
+/// An unsampled packet that may be one of its flow's specimens (packet/specimens.h).
+struct SpecimenFrame {
+  Nanos stamp{};
+  config::SiteId peer = 0;
+  uint32_t name = 0;
+  uint16_t rank = 0;  ///< Bits of the selection hash, as is `mark`.
+  uint16_t mark = 0;
+  Direction direction = Direction::outbound;
+};
+
 /// Any fragment, of a packet or of a tunnel around it.
 struct FragmentFrame {
   Nanos stamp{};
@@ -192,6 +202,7 @@ struct Sampled {
   std::vector<ForeignFrame> foreign_frames;
   std::vector<GroupSign> group_signs;
   std::vector<SteadyFrames> steady_frames;
+  std::vector<SpecimenFrame> specimens;
   std::vector<Nanos> hollow_frames;   ///< Their stamps, in the order of the frames (packet/hollow.h).
   std::vector<std::string> warnings;  ///< About frames that cannot be read. Each comes at most once a minute.
   std::vector<std::pair<config::SiteId, config::SiteId>> passing;  ///< Paths between other sites (packet/unmeasured.h).

@@ -155,6 +155,7 @@ void Intake::sample(std::span<const packet::Frame> frames, std::span<const Tick>
   move_shifted(sampled_.traces, shift, traces_.tail());
   move_shifted(sampled_.tunnel_frames, shift, tunnel_frames_.tail());
   move_shifted(sampled_.steady_frames, shift, steady_frames_.tail());
+  move_shifted(sampled_.specimens, shift, specimens_.tail());
   move_shifted(sampled_.group_signs, shift, groups_.signs());
   move_shifted(sampled_.outside_frames, shift, outside_frames_);
   for (packet::ForeignFrame& frame : sampled_.foreign_frames) frame.stamp = tamed(frame.stamp) + shift;
@@ -250,6 +251,7 @@ void Intake::drop_before(Nanos time) {
   fragments_.take_before(time);
   traces_.take_before(time);
   steady_frames_.take_before(time);
+  specimens_.take_before(time);
   // A frame that waited for an answer may have missed its own batch.
   tunnel_frames_.take_before(tamed(time) - slot_length);
   health_.forget_before(time);
@@ -287,10 +289,15 @@ std::span<const packet::Sample> Intake::take(batch::Header& header) {
 }
 
 batch::Sidelights Intake::take_sidelights() {
-  return {lane_frames_.take_before(sealed_until_),   unsampled_.take_before(sealed_until_),
-          fragments_.take_before(sealed_until_),     place_frames_.take_before(sealed_until_),
-          traces_.take_before(sealed_until_),        tunnel_frames_.take_before(sealed_until_),
-          steady_frames_.take_before(sealed_until_), level_};
+  return {lane_frames_.take_before(sealed_until_),
+          unsampled_.take_before(sealed_until_),
+          fragments_.take_before(sealed_until_),
+          place_frames_.take_before(sealed_until_),
+          traces_.take_before(sealed_until_),
+          tunnel_frames_.take_before(sealed_until_),
+          steady_frames_.take_before(sealed_until_),
+          specimens_.take_before(sealed_until_),
+          level_};
 }
 
 bool Intake::take_steps(Nanos end) {

@@ -107,6 +107,7 @@ class Intake {
   StampQueue<packet::Trace> traces_;
   StampQueue<packet::TunnelFrame> tunnel_frames_;
   StampQueue<packet::SteadyFrames> steady_frames_;
+  StampQueue<packet::SpecimenFrame> specimens_;
   std::optional<Stretch> spell_;  // Of the frames that the samplers have not summed up.
   std::optional<Stretch> round_;  // Of those whose places they have not.
   packet::Sampled sampled_;       // Holds only warnings between calls.

@@ -42,7 +42,8 @@ void SlicingStage::add_batch(batch::Batch batch, bool placed, SlicingInput input
   copy(input.sidelights.traces, traces_);
   copy(input.sidelights.tunnel_frames, tunnel_frames_);
   copy(input.sidelights.steady_frames, steady_frames_);
-  static_assert(offsetof(batch::Sidelights, level) == 7 * sizeof(ByteView), "each of its spans must be copied");
+  copy(input.sidelights.specimens, specimens_);
+  static_assert(offsetof(batch::Sidelights, level) == 8 * sizeof(ByteView), "each of its spans must be copied");
   jobs_place_ = reports_.size();
   reports_.push_back({.placed = placed});
   job_ = std::async(slice, std::move(batch), std::move(input));

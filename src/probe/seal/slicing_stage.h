@@ -49,6 +49,7 @@ class SlicingStage {
   std::vector<packet::Trace> traces_;
   std::vector<packet::TunnelFrame> tunnel_frames_;
   std::vector<packet::SteadyFrames> steady_frames_;
+  std::vector<packet::SpecimenFrame> specimens_;
 
   std::vector<packet::OutsideFrame> unnoted_;
   batch::Thinning thinning_;

@@ -5,6 +5,7 @@
 
 #include "batch/headcount.h"
 #include "match/fate/loss/edited_in_place.h"
+#include "match/fate/loss/specimens.h"
 #include "match/fate/loss/suspects.h"
 
 namespace sojourn::match {
@@ -72,6 +73,31 @@ bool lies_in_an_outage(const Ledger& ledger, Time sent) {
          between(ledger.missing(), from, next == matches.end() ? INT64_MAX : *next).size() >= long_run;
 }
 
+/// Makes unknown the suspects whose flows may arrive changed, and takes them out. False if the verdict must be tried
+/// again, with deep slots.
+bool excuse_those_of_changed_flows(Window& window, SpecimenComparison& specimens, const std::function<Ledger&()>& forth,
+                                   std::vector<Packet*>& suspects) {
+  std::optional<ServiceTrails> trails;
+  std::optional<SpecimenComparison> deep;
+  for (Packet* packet : suspects) {
+    const FlowChange change = specimens.change_in_flow_of(*packet);
+    if (change == FlowChange::none || forth().lists_all()) continue;
+    const Account& account = forth().account_of(packet->group->flow);
+    // The segments that follow a SYN say nothing of it, unless its flow is to have been renamed.
+    if (!account.trail.matched.empty() && (!account.is_tcp() || change == FlowChange::renamed)) continue;
+    if (!trails) trails.emplace(forth());
+    // A stray client must not hide the outage of a service.
+    if (change == FlowChange::renamed && !trails->crossed(*packet) && trails->vanished(*packet) >= long_run) continue;
+    // What seems changed may be very late, and have left before the window.
+    if (!window.require_deep(*window.route.track, window.from)) return false;
+    if (!deep) deep.emplace(window, window.deep_slots());
+    if (!deep->show_that_its_flow_crosses(*packet) && deep->change_in_flow_of(*packet) != FlowChange::none)
+      packet->give_up(Reason::inconclusive, window.route.stages[window.to]);
+  }
+  std::erase_if(suspects, [](const Packet* packet) { return packet->fate == Fate::unknown; });
+  return true;
+}
+
 /// The same for both directions of a connection. Zero if it is not known to be TCP's.
 uint64_t by_tcp_server(const Account& account) {
   const FlowKey& flow = account.flow;
@@ -122,13 +148,17 @@ bool far_stage_lists_servers(const Window& window) {
 
 void excuse_without_a_control(Window& window, const std::function<Ledger&()>& forth, std::span<Packet> packets) {
   std::vector<Packet*> suspects = those_drawn_anew(window, packets);
+  if (suspects.empty()) return;
+  SpecimenComparison specimens(window, window.slots);
+  std::erase_if(suspects, [&](const Packet* packet) { return specimens.show_that_its_flow_crosses(*packet); });
+  if (!excuse_those_of_changed_flows(window, specimens, forth, suspects)) return;
   drop_those_whose_services_cross(window, suspects);
   if (suspects.empty() || forth().lists_all()) return;
   Ledger& ledger = forth();
   const ServiceTrails usual(ledger);
   std::erase_if(suspects, [&](const Packet* packet) {
     return usual.crossed(*packet) || usual.vanished(*packet) >= long_run ||
-           lies_in_an_outage(ledger, packet->sent->at());
+           lies_in_an_outage(ledger, packet->sent->at()) || specimens.show_that_nothing_came_for(*packet, ledger);
   });
   if (!suspects.empty()) drop_those_of_open_connections(window, suspects);
   if (suspects.empty() || !drop_those_not_traced(window, ledger.delays().most + usual_longest_delay, suspects)) return;
