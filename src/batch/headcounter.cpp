@@ -10,12 +10,14 @@ namespace {
 
 /// The lengths and the mark around a headcount's parts.
 constexpr size_t headcount_frame_bytes = 8;
+/// For a batch with no budget, as of a file.
+constexpr size_t most_bytes_of_specimens = 1 << 18;
 
 /// Of the candidates, which it sorts, each flow's lowest.
 std::vector<Specimen> lowest_of_each_flow(std::vector<uint64_t>& candidates) {
   boost::sort::pdqsort_branchless(candidates.begin(), candidates.end());
   candidates.erase(std::ranges::unique(candidates).begin(), candidates.end());
-  constexpr size_t each = SIZE_MAX;
+  constexpr size_t each = packet::specimens_of_a_flow;
   std::vector<Specimen> lowest;
   for (const uint64_t candidate : candidates) {
     const Specimen one{static_cast<uint32_t>(candidate >> 32), static_cast<uint16_t>(candidate)};
@@ -110,6 +112,7 @@ bool Headcounter::write(size_t allowance) {
 }
 
 void Headcounter::add_specimens(std::span<const packet::SpecimenFrame> frames, size_t allowance) {
+  allowance = std::min(allowance, most_bytes_of_specimens);
   for (const packet::SpecimenFrame& frame : frames) {
     if (Counted* counted = find(frame.peer, frame.direction))
       counted->specimens.push_back(uint64_t{frame.name} << 32 | uint32_t{frame.rank} << 16 | frame.mark);

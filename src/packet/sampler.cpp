@@ -174,20 +174,25 @@ struct Sampler::State {
   [[gnu::noinline]] void note_if_syn(const Frame& frame, size_t row, const uint8_t* header, uint32_t held) {
     note_if_syn(frame, row, plain_packet<Ipv6>({header, held}));
   }
-  void note_if_syn(const Frame& frame, size_t /*row*/, const IpPacket& packet) {
+  void note_if_syn(const Frame& frame, size_t row, const IpPacket& packet) {
+    if (is_syn_without_id(packet) && !packet.is_multicast()) {
+      const auto folded = [&](const uint8_t* address) {
+        const auto word = [&](int index) { return load<uint32_t>(address + 4 * index); };
+        return packet.ipv6 ? word(0) ^ word(1) ^ word(2) ^ word(3) : word(0);
+      };
+      open_rows[open_row_count++] = {folded(packet.src), folded(packet.dst), load<uint32_t>(packet.transport),
+                                     static_cast<uint16_t>(row)};
+    }
     if (is_bare_syn(packet, admission.hashed_limit())) bare_syns.push_back(&frame);
     quiet_services.note_if_syn(packet, frame);
   }
 
   /// TCP and UDP are mixed, so the protocol has no branch of its own.
   [[gnu::always_inline]] void note_if_open(size_t row, const IpPacket& packet) {
-    if (!packet.has_ports()) return;
-    const auto folded = [&](const uint8_t* address) {
-      const auto word = [&](int index) { return load<uint32_t>(address + 4 * index); };
-      return packet.ipv6 ? word(0) ^ word(1) ^ word(2) ^ word(3) : word(0);
-    };
-    open_rows[open_row_count++] = {folded(packet.src), folded(packet.dst), load<uint32_t>(packet.transport),
-                                   static_cast<uint16_t>(row), packet.is_multicast()};
+    if (packet.ipv6 || packet.held < 4) return;
+    open_rows[open_row_count] = {load<uint32_t>(packet.src), load<uint32_t>(packet.dst),
+                                 load<uint32_t>(packet.transport), static_cast<uint16_t>(row), packet.is_multicast()};
+    open_row_count += packet.proto == protocol::udp ? 1 : 0;
   }
 
   void pick_specimens(std::span<const HashBlock> hashes, Sampled& out) {
@@ -200,7 +205,7 @@ struct Sampler::State {
       const uint32_t name = specimen_name(open.src, open.dst, ports >> 16, ports);
       const auto rank = static_cast<uint16_t>(hash >> 32);
       const Nanos stamp = candidates[open.row]->stamp;
-      if (open.is_to_group) continue;
+      if (!specimens.picks(name, rank, stamp) || open.is_to_group) continue;
       const auto [peer, direction] = filing_of(*network, way);
       out.specimens.push_back(
           {stamp, static_cast<config::SiteId>(peer), name, rank, static_cast<uint16_t>(hash >> 48), direction});

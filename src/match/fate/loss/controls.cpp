@@ -147,13 +147,9 @@ bool far_stage_lists_servers(const Window& window) {
 }  // namespace
 
 void excuse_without_a_control(Window& window, const std::function<Ledger&()>& forth, std::span<Packet> packets) {
-  SpecimenComparison specimens(window, window.slots);
-  for (Packet& packet : packets) {
-    if (packet.fate == Fate::missing && specimens.show_a_stranger_for(packet))
-      packet.give_up(Reason::inconclusive, window.route.stages[window.to]);
-  }
   std::vector<Packet*> suspects = those_drawn_anew(window, packets);
   if (suspects.empty()) return;
+  SpecimenComparison specimens(window, window.slots);
   std::erase_if(suspects, [&](const Packet* packet) { return specimens.show_that_its_flow_crosses(*packet); });
   if (!excuse_those_of_changed_flows(window, specimens, forth, suspects)) return;
   drop_those_whose_services_cross(window, suspects);

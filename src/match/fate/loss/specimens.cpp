@@ -126,20 +126,6 @@ FlowChange SpecimenComparison::change_in_flow_of(const Packet& packet) {
                                                                                   : FlowChange::none;
 }
 
-bool SpecimenComparison::show_a_stranger_for(const Packet& packet) const {
-  const std::optional<uint32_t> name = name_of(packet);
-  if (!name || !lists_all(window_.from, window_.slots)) return false;
-  boost::unordered_flat_set<uint16_t> sent;
-  for (const Listed& list : near_) {
-    for (const batch::Specimen one : list.specimens.named(*name, *name)) sent.insert(one.mark);
-  }
-  return std::ranges::any_of(far_, [&](const Listed& list) {
-    return due_slots(packet).contains(list.slot) &&
-           std::ranges::any_of(list.specimens.named(*name, *name),
-                               [&](batch::Specimen one) { return !sent.contains(one.mark); });
-  });
-}
-
 bool SpecimenComparison::show_that_nothing_came_for(const Packet& packet, const Ledger& ledger) {
   const std::optional<uint32_t> name = name_of(packet);
   const SlotRange due = due_slots(packet);

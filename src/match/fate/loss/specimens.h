@@ -28,8 +28,6 @@ class SpecimenComparison {
   [[nodiscard]] FlowChange change_in_flow_of(const Packet& packet);
   /// Whether nothing of its flow came when it was due, and nor did any flow that never left.
   [[nodiscard]] bool show_that_nothing_came_for(const Packet& packet, const Ledger& ledger);
-  /// Whether a packet of its flow came when it was due that never left like that. Every packet must be listed.
-  [[nodiscard]] bool show_a_stranger_for(const Packet& packet) const;
 
  private:
   struct Listed {
