@@ -89,10 +89,12 @@ bool TunnelShortfall::includes(const Packet& packet) {
   const Time sent = packet.sent->at();
   const Account& flow = ledger_.account_of(packet.group->flow);
   const auto [before, after] = flow.trail.matches_around(sent);
-  if (!before || !after || !has_frames_about(*before) || !has_frames_about(*after)) return false;
+  const bool crossed_before = before && has_frames_about(*before);
+  const bool crossed_after = after && has_frames_about(*after);
+  if (nothing_came_for(sent)) return crossed_before || crossed_after;
+  if (!crossed_before || !crossed_after) return false;
   const std::vector<Time>& missing = missing_[&flow];
-  const auto run = std::ranges::upper_bound(missing, *after) - std::ranges::lower_bound(missing, *before);
-  return run == 1 || nothing_came_for(sent);
+  return std::ranges::upper_bound(missing, *after) - std::ranges::lower_bound(missing, *before) == 1;
 }
 
 }  // namespace sojourn::match

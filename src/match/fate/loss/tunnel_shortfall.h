@@ -19,8 +19,8 @@ class TunnelShortfall {
   /// `frames` are the tunnels' at the far stage.
   TunnelShortfall(const Window& window, Ledger& ledger, const Series& frames);
 
-  /// Whether the count has room for this missing packet's loss, and its flow crossed beside the tunnel on both sides of
-  /// it. It must be the only one between those, or have been due while nothing at all came.
+  /// Whether the count has room for this missing packet's loss, and its flow crossed beside the tunnel. Its flow's
+  /// samples just before and after it must have crossed, unless nothing at all came when it was due.
   [[nodiscard]] bool includes(const Packet& packet);
 
  private:
