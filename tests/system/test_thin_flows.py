@@ -64,14 +64,15 @@ def test_an_edited_flow_is_not_lost_though_its_service_crosses_and_the_taps_coun
     assert found["lost"] == 0 < found["unknown"]
 
 
-@pytest.mark.parametrize("packets_in_a_flow", [1, 2, 6])
+@pytest.mark.parametrize("lengths, loss", [([1], 0.03), ([2], 0.03), ([1, 1, 6], 0.03), ([1, 1, 6], 0.3)])
 @pytest.mark.parametrize("has_nat", [False, True])
-def test_the_loss_of_a_busy_services_short_flows_is_found(tmp_path, packets_in_a_flow, has_nat):
+def test_the_loss_of_a_busy_services_short_flows_is_found(tmp_path, lengths, loss, has_nat):
     world, chance = Translated(16), random.Random(1)
+    ports = [10_000 + flow for flow in range(50_000) for _ in range(lengths[flow % len(lengths)])]
     for n in range(50_000):
-        near = world.packet("a", "b", src_port=10_000 + n // packets_in_a_flow, dst_port=53, ip_id=1 + n)
+        near = world.packet("a", "b", src_port=ports[n], dst_port=53, ip_id=1 + n)
         far = replace(near, src="198.51.1.1") if has_nat else near
-        world.carry(T0 + n * S // 5000, *[("a-h1", near), ("b-h1", far)][: 2 - (chance.random() < 0.03)])
+        world.carry(T0 + n * S // 5000, *[("a-h1", near), ("b-h1", far)][: 2 - (chance.random() < loss)])
     world.chatter(T0 - S, T0 + 14 * S)
     found = totals(analyze(world, tmp_path))
     assert found["lost"] > 50 and found["lost"] >= 99 * found["unknown"], found

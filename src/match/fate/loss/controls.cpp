@@ -85,6 +85,9 @@ bool excuse_those_of_changed_flows(Window& window, SpecimenComparison& specimens
     const Account& account = forth().account_of(packet->group->flow);
     // The segments that follow a SYN say nothing of it, unless its flow is to have been renamed.
     if (!account.trail.matched.empty() && (!account.is_tcp() || change == FlowChange::renamed)) continue;
+    const auto missing = static_cast<double>(forth().missing().size());
+    if (specimens.may_all_be_lost(*packet, missing / std::max(missing + static_cast<double>(forth().matched()), 1.0)))
+      continue;
     if (!trails) trails.emplace(forth());
     // A stray client must not hide the outage of a service.
     if (change == FlowChange::renamed && !trails->crossed(*packet) && trails->vanished(*packet) >= long_run) continue;

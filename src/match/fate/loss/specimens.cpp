@@ -1,6 +1,7 @@
 #include "match/fate/loss/specimens.h"
 
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <cmath>
 
 #include "match/ways/chains.h"
 #include "packet/specimens.h"
@@ -40,6 +41,12 @@ SlotRange SpecimenComparison::due_slots(const Packet& packet) const {
   const Time sent = packet.sent->at();
   return {slot_holding(sent - window_.slack - in_micros(packet::specimen_period)),
           std::min(slot_holding(sent + window_.loss_wait + window_.slack) + 1, window_.slots.end)};
+}
+
+size_t SpecimenComparison::count_that_left(uint32_t name) const {
+  size_t count = 0;
+  for (const Listed& list : near_) count += std::ranges::distance(list.specimens.named(name, name));
+  return count;
 }
 
 bool SpecimenComparison::came(uint32_t name, SlotRange slots) const {
@@ -88,11 +95,23 @@ const SpecimenComparison::Unpaired& SpecimenComparison::unpaired(uint32_t first,
     new_names.insert(one.name);
     found.renamed.push_back(former->second);
   }
+  boost::unordered_flat_set<uint32_t> strange_names;
   for (const auto& [one, slot] : unsent) {
-    if (!new_names.contains(one.name)) found.strangers.push_back(slot);
+    if (new_names.contains(one.name)) continue;
+    strange_names.insert(one.name);
+    found.strangers.push_back(slot);
   }
   std::ranges::sort(found.strangers);
   std::ranges::sort(found.renamed);
+  if (found.renamed.empty() || found.strangers.empty()) return found;
+
+  boost::unordered_flat_map<uint32_t, size_t> vanished;  // By name.
+  size_t unlucky_flows = 0;
+  for_each_in(near_, [&](batch::Specimen one, Slot slot) {
+    if (window_.slots.contains(slot) && !has_come[one.name] && !std::ranges::binary_search(found.renamed, one.name))
+      unlucky_flows += ++vanished[one.name] == packet::specimens_of_a_flow ? 1 : 0;
+  });
+  found.nat_explains_strangers = unlucky_flows >= strange_names.size();
   return found;
 }
 
@@ -121,9 +140,19 @@ FlowChange SpecimenComparison::change_in_flow_of(const Packet& packet) {
   if (!*is_near_whole_) return FlowChange::none;
   if (came(*name, due_slots(packet))) return FlowChange::edited;
   const Unpaired& of_service = unpaired(*name & ~specimen_flow_bits, *name | specimen_flow_bits);
-  const bool may_be_renamed = has_slot_within(of_service.strangers, due_slots(packet)) && !came(*name, window_.slots);
-  return may_be_renamed && !std::ranges::binary_search(of_service.renamed, *name) ? FlowChange::renamed
-                                                                                  : FlowChange::none;
+  if (!has_slot_within(of_service.strangers, due_slots(packet)) || came(*name, window_.slots) ||
+      std::ranges::binary_search(of_service.renamed, *name))
+    return FlowChange::none;
+  const bool are_others = of_service.nat_explains_strangers && count_that_left(*name) < packet::specimens_of_a_flow;
+  return are_others ? FlowChange::none : FlowChange::renamed;
+}
+
+bool SpecimenComparison::may_all_be_lost(const Packet& packet, double share_lost) const {
+  // As for ordinals: 99% of losses must be found, with a margin.
+  constexpr double most_hidden = 1.0 / 200;
+  const std::optional<uint32_t> name = name_of(packet);
+  const size_t specimens = name ? count_that_left(*name) : 0;
+  return specimens >= packet::specimens_of_a_flow && std::pow(share_lost, specimens) > most_hidden;
 }
 
 bool SpecimenComparison::show_that_nothing_came_for(const Packet& packet, const Ledger& ledger) {
