@@ -121,7 +121,8 @@ void Headcounter::add_specimens(std::span<const packet::SpecimenFrame> frames, s
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, {}, [&](size_t index) { return counted_[index].specimens.size(); });
   for (const size_t index : order) {
-    if (!is_own(drafts_[index].direction)) continue;
+    const Slice& slice = drafts_[index].slice;
+    if (!is_own(drafts_[index].direction) || (!slice.evidence.traffic && slice.records.empty())) continue;
     const std::vector<Specimen> specimens = lowest_of_each_flow(counted_[index].specimens);
     const size_t bytes = headcount_frame_bytes + specimen_bytes * specimens.size();
     if (bytes > allowance) return;

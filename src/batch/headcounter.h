@@ -22,7 +22,8 @@ class Headcounter {
   /// Steady cores and ties are always written. The rest take up to `allowance` bytes: ordinals, the fewest first, then
   /// all servers or none, and then waymarks. Returns whether it wrote the servers.
   [[nodiscard]] bool write(size_t allowance);
-  /// Call it after write(). Each slice gets all of its specimens or none, and those with the fewest come first.
+  /// Call it after write(). Each slice with packets gets all of its specimens or none, and those with the fewest come
+  /// first.
   void add_specimens(std::span<const packet::SpecimenFrame> frames, size_t allowance);
 
  private:

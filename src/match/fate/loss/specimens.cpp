@@ -55,14 +55,16 @@ bool SpecimenComparison::came(uint32_t name, SlotRange slots) const {
 }
 
 bool SpecimenComparison::lists_all(Stage stage, SlotRange slots) const {
-  const auto is_listed = [&](const Listed& list) { return slots.contains(list.slot); };
-  const auto listed = std::ranges::count_if(stage == window_.from ? near_ : far_, is_listed);
+  const auto is_listed = [](const Block& block) {
+    return (!block.evidence.traffic && block.groups.empty() && !block.damaged) ||
+           batch::Specimens(block.evidence).are_listed();
+  };
   bool names_every_direction = true;
   for_each_node(window_.route.stages[stage], [&](Node node) {
     for (const Held& held : window_.route.taps[node].holdings->batches(slots))
       names_every_direction &= held.header->counts_every_direction;
   });
-  return names_every_direction && listed == std::ranges::distance(window_.route.track->blocks(stage, slots));
+  return names_every_direction && std::ranges::all_of(window_.route.track->blocks(stage, slots), is_listed);
 }
 
 const SpecimenComparison::Unpaired& SpecimenComparison::unpaired(uint32_t first, uint32_t last) {
