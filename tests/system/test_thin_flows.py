@@ -55,8 +55,10 @@ def test_an_edited_flow_is_not_lost_though_its_service_crosses_and_the_taps_coun
     like = edit(world, 0)[0]
     v6, busy_server = ":" in like.dst, "fd00:2:9::1" if ":" in like.dst else "10.2.9.1"
     for n in range(100_000):
-        packet = replace(world.packet("a", "b", v6=v6, proto=like.proto, src_port=6000, dst_port=5000), dst=busy_server)
-        world.send(T0 + n * MS // 5, "a", "b", packet, wan=9 * MS + chance.randrange(2 * MS))
+        packet = world.packet("a", "b", v6=v6, proto=like.proto, src_port=6000, dst_port=5000)
+        # Its other clients also connect too often for the service to be traced.
+        packet = edit(world, 1000 + n // 20)[0] if v6 and n % 20 == 0 else packet
+        world.send(T0 + n * MS // 5, "a", "b", replace(packet, dst=busy_server), wan=9 * MS + chance.randrange(2 * MS))
     for n in range(80):
         world.carry(T0 + n * S // 4, *zip(("a-h1", "b-h1"), edit(world, n)))
     world.chatter(T0 - S, T0 + 24 * S)

@@ -21,7 +21,8 @@ bool has_slot_within(const std::vector<Slot>& sorted, SlotRange slots) {
 
 }  // namespace
 
-SpecimenComparison::SpecimenComparison(const Window& window, SlotRange departures) : window_(window) {
+SpecimenComparison::SpecimenComparison(const Window& window, SlotRange departures)
+    : window_(window), near_blindness_(window.blindness(window.from, window.own_slots)) {
   const auto read = [&](Stage stage, SlotRange slots, std::vector<Listed>& lists) {
     for (const Block& block : window.route.track->blocks(stage, slots)) {
       if (block.evidence.headcount.empty()) continue;
@@ -136,10 +137,10 @@ bool SpecimenComparison::show_that_its_flow_crosses(const Packet& packet) {
 FlowChange SpecimenComparison::change_in_flow_of(const Packet& packet) {
   const std::optional<uint32_t> name = name_of(packet);
   if (!name) return FlowChange::none;
-  // Otherwise what seems changed may have left unlisted.
-  if (!is_near_whole_)
-    is_near_whole_ = lists_all(window_.from, window_.slots) && window_.blindness(window_.from, window_.slots).empty();
-  if (!*is_near_whole_) return FlowChange::none;
+  // Otherwise what seems changed may have left unlisted, or unseen.
+  if (!is_near_whole_) is_near_whole_ = lists_all(window_.from, window_.slots);
+  const auto lasts = [&](const Blindness& span) { return span.end > packet.sent->at(); };
+  if (!*is_near_whole_ || std::ranges::any_of(near_blindness_, lasts)) return FlowChange::none;
   if (came(*name, due_slots(packet))) return FlowChange::edited;
   const Unpaired& of_service = unpaired(*name & ~specimen_flow_bits, *name | specimen_flow_bits);
   if (!has_slot_within(of_service.strangers, due_slots(packet)) || came(*name, window_.slots) ||

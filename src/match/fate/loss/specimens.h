@@ -54,6 +54,7 @@ class SpecimenComparison {
   [[nodiscard]] const Unpaired& unpaired(uint32_t first, uint32_t last);
 
   const Window& window_;
+  std::vector<Blindness> near_blindness_;  // In the second.
   std::vector<Listed> near_;
   std::vector<Listed> far_;
   std::optional<bool> is_near_whole_;
