@@ -42,7 +42,7 @@ The cost falls on thin UDP flows with ports of their own, at a probe too busy to
 | 300 | 738 |
 | 3,000 | 624 |
 
-Each of the other 114 gives the same samples as a device on its flow would. With flows of one size it is worse: see [thin-services](bugs/thin-services.md). [Ordinals](ordinals.md) cannot be their control: at 3% loss most gaps lack a packet anyway. A watch finds them.
+Each of the other 114 gives the same samples as a device on its flow would. With flows of one size it is worse: see [thin-services](bugs/thin-services.md). [Ordinals](ordinals.md) cannot be their control: at 3% loss most gaps lack a packet anyway. [Specimens](specimens.md) have since mended this.
 
 Below level 3 no trace is a control, so a quiet service's lone loss is unknown until the cluster is raised.
 

@@ -1,6 +1,6 @@
 # B135: a quiet flow whose IP IDs change on a busy path is lost
 
-State: fixed, but for one flow of a busy service on a path whose counts do not compare.
+State: fixed.
 
 Found in the project's [trials on real traffic](../selecting-by-the-id.md).
 
@@ -14,6 +14,8 @@ Found in the project's [trials on real traffic](../selecting-by-the-id.md).
 
 **Last fix.** Where no trace was kept, [a loss needs a control](../a-loss-needs-a-control.md). A datagram with no varied data is traced by its service alone.
 
-**Left.** A device that edits one flow of a busy service, while others of that service cross unchanged, is still taken for loss until the flow has a stranger, unless [ordinals](../ordinals.md) show it. `tests/known/test_uncounted_edits.py` has that case.
+**One flow of a busy service.** Its service's matches were its control, so it was still lost. Both taps now list [specimens](../specimens.md) of each flow.
 
-**Tests.** `test_redrawn.py`.
+**Limit.** It is still taken for loss where specimens do not fit the budget, and if it is short and its path loses over 7%.
+
+**Tests.** `test_redrawn.py` and `test_thin_flows.py`.

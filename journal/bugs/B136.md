@@ -14,6 +14,6 @@ Found by reading, and now shown by a test.
 
 **Last fix.** Where no trace was kept, [a loss needs a control](../a-loss-needs-a-control.md). A SYN is traced by its service, so its client's port may change too.
 
-**Left.** A device that edits one flow of a busy service, while others of that service cross unchanged, is still taken for loss until the flow has a stranger, as in [B135](B135.md).
+**One client of a busy service.** Its SYNs are told by [specimens](../specimens.md), with the limit of [B135](B135.md).
 
-**Tests.** `test_redrawn.py`.
+**Tests.** `test_redrawn.py` and `test_thin_flows.py`.

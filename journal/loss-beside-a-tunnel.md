@@ -1,0 +1,47 @@
+# Loss beside the lane's own tunnel
+
+## The problem
+
+[Each flow is excused as many packets as tunnels brought frames](unlisted-tunnels.md). Beside a busy tunnel between the two sites, which only the far stage sees, that is all of them. No scattered loss was found, nor any outage of 2 s, and no key restored it.
+
+## What is certain
+
+No one packet's fate is. A clear flow's missing packet may have taken the tunnel, while the tunnel lost one of its own. `test_loss_beside_a_tunnel.py` builds both from the same captures.
+I first hoped for a bound from the frames alone: what is missing, less all frames within the loss wait. But 2 s of frames outweigh any scattered loss, and a short outage too.
+
+The *number* lost is the same in both truths. The far stage counts the tunnel's frames among the direction's packets, so the near count less the far one is loss, if the tunnel's backlog is the same at the window's two ends.
+
+## The rule
+
+A missing packet is not excused by the tunnel's frames if all of these hold. The older rules on [cover](cover.md) must still have let it through.
+
+- Over the window, the counts lack a packet for each missing packet of the flows that cross. Three deviations of the slots' edges are taken off, and so are the near taps' copies.
+- Its flow's samples just before and after it crossed while the tunnel was at work. If nothing at all came in the slot when it was due, one side will do.
+
+So a path's count of losses is never more than its taps' counts show. Only the flow that one is booked to rests on an assumption, which [the manual](../docs/limits.md) states.
+The rows have no way to say that a path lost packets which no flow did. With one, the tunnel's own loss could be booked too.
+
+## What it finds
+
+Two sites send 2,000 packets a second in 300 flows, with half of the hosts in the tunnel. The figure is the share of all loss that is found, over two seeds, at 1 in 1 and then at 1 in 16.
+
+| | 2% loss | Outage of 1 s | 2 s | 4 s | 10 s |
+|---|---|---|---|---|---|
+| d6d16959 | 53, 46 | 49, 44 | 66, 67 | 82, 77 | 94, 91 |
+| By the frames alone | 0, 0 | 0, 0 | 0, 0 | 41, 37 | 78, 76 |
+| With the counts, and both sides always | 42, 11 | 37, 23 | 44, 31 | 53, 46 | 78, 76 |
+| With one side in an outage (kept) | 42, 11 | 37, 23 | 44, 31 | 68, 56 | 88, 86 |
+
+At 1 in 16 most of these flows have no sample on both sides within the window. One side would find more, but a flow that moves into the tunnel looks like that, which was d6d16959's false loss.
+
+## Sweeps
+
+None had false loss, and each wrong mix has as many wrong rows without this rule.
+
+| Mixes that nobody tuned to | Wrong rows |
+|---|---|
+| 300 with the lane's own tunnel, at up to 4,000 packets/s, out of `--first 956300000 --detours 1` | Untrue reasons in 956300482 and 956301090 |
+| 200 with a standby and any tunnel, out of `--first 956001000 --routes 1 --detours 1` | Untrue reasons in 956001377, 689 and 792, and in 956002015, 106 and 205. One packet counted twice in 956001646. One mix was refused. |
+| 200 at up to 400 packets/s, with a standby and an outside tunnel in the WAN from one of its sites, out of `--first 956100000` | Untrue reasons in 956106624 |
+
+The last two are the first sweeps of a tunnel on a circuit with two ends, which the network file rules out and only the older rules guard. They ran before the last line of the table above.
