@@ -69,7 +69,7 @@ The first is the one place where loss still wins: a short edited flow on a path 
 | Each flow's lowest | 13.76 | 11.0 Mb/s |
 | Every packet, given a budget without limit | 105.83 | 84.7 Mb/s |
 
-COUNTS
+`bench/counts` shows next to nothing, since its taps see only sampled frames. On its `busy.toml` with `every_frame = true`, probes take 5.5% more instructions and send 6.3% more bytes, and collectors take 0.3% more instructions.
 
 Specimens take up to a sixteenth of the budget, and only while a quarter of it is spare. A flow of under two packets a second costs 6 bytes for each, so 5,000 such packets a second each way need about 0.5 Mb/s, and a probe's budget of 8.
 Where they do not fit, and below level 3, the older controls decide as before. Traces of quiet services therefore stay.
@@ -78,6 +78,6 @@ Where they do not fit, and below level 3, the older controls decide as before. T
 
 A rare edit of a packet's data ([B22](bugs/B22.md)) spares its flow's specimens. [Ordinals](ordinals.md) show it only where the taps' counts compare, and no count can where a real loss lies in the same gap. What always shows it is a list of every packet at both taps.
 
-That was built ("Try listing every packet as a specimen", EXPERIMENT, removed by the next commit). It passes the test of B22 with overtaking, and takes four times the reference load's budget, as above.
+That was built ("Try listing every packet as a specimen", removed by the next commit). It passes the test of B22 with overtaking, and takes four times the reference load's budget, as above.
 A better coding would not fit either, by arithmetic. To notice 99 of 100 strangers among three slots' packets, a coded set needs log2(300) + 1.5 bits for each packet. For 15 unsampled packets that is 18 bytes a record, or 25 Mb/s in all.
 So B22's remainder is a limit. A `[[watch]]` with `one_in = 1` is the same list for the flows that need it.
