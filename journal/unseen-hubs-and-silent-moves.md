@@ -52,6 +52,7 @@ It had placed 50% of drops, against 71% before. The probes are off for the first
 |---|---|---|
 | 10911497, of 2,000 | One false loss | A receiving hub's ways in are read from the window's other packets, and that passed over the second which a join may take |
 | 10910190 with `low-ttl`, of 334 | 793 false losses, and as many false duplicates | A hub that turns a group round reports the second frame too if its hop limit is low. Two arrivals made a second copy owed. |
+| 10920035 with `restart`, of a second 300 | 609 packets in `sent` on another receiver's leg | With no sign of the receiver's entry, `wan` counts one of two copies as unknown and repeats the other. The legs took that choice for a fact. |
 
 ## The backbone
 

@@ -77,6 +77,7 @@ def test_a_paths_counts_owe_nothing_to_other_receivers_and_are_those_of_unicast(
         (10910300, "no-pim"),
         (10910190, "low-ttl"),
         (8200083, "restart"),
+        (10920035, "restart"),
         (8200149, "restart"),
         (910354, "1-in-16"),
         (920030, "1-in-16"),

@@ -120,13 +120,15 @@ void GroupFollower::add_missing_copies(const Burst& burst, const Heard& heard, O
   std::ranges::stable_sort(rulings, {}, [](const Ruling* one) {
     return std::tuple(!one->arrival, one->packet.fate == Fate::lost, one->packet.fate);
   });
+  // Of copies that may be one packet, `wan` counts one and repeats the others. That does not say whose way it was.
+  const bool has_a_choice =
+      rulings.size() > 1 && std::ranges::any_of(rulings, [](const Ruling* one) { return one->packet.is_repeat; });
   for (size_t index = arrived; index < rulings.size(); ++index) {
     OwnCopy& copy = copies.emplace_back(OwnCopy{burst, rulings[index]->packet});
     copy.burst.arrived.clear();
     for (const Visit& arrival : burst.arrived) copy.burst.served |= arrival.nodes;
     if (rulings.size() > 1) copy.left_by = +rulings[index]->sent.node;
-    copy.may_be_anothers =
-        (index > 0 && copy.ruling->fate != Fate::lost) || (rulings.size() > 1 && copy.ruling->is_repeat);
+    copy.may_be_anothers = copy.ruling->fate != Fate::lost && (index > 0 || has_a_choice);
   }
 }
 
