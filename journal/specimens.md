@@ -78,6 +78,6 @@ Where they do not fit, and below level 3, the older controls decide as before. T
 
 A rare edit of a packet's data ([B22](bugs/B22.md)) spares its flow's specimens. [Ordinals](ordinals.md) show it only where the taps' counts compare, and no count can where a real loss lies in the same gap. What always shows it is a list of every packet at both taps.
 
-That was built ("Try listing every packet as a specimen", removed by the next commit). It passes the test of B22 with overtaking, and takes four times the reference load's budget, as above.
+That was built (33b78d1b, removed by the next commit). It passes the test of B22 with overtaking, and takes four times the reference load's budget, as above.
 A better coding would not fit either, by arithmetic. To notice 99 of 100 strangers among three slots' packets, a coded set needs log2(300) + 1.5 bits for each packet. For 15 unsampled packets that is 18 bytes a record, or 25 Mb/s in all.
 So B22's remainder is a limit. A `[[watch]]` with `one_in = 1` is the same list for the flows that need it.
