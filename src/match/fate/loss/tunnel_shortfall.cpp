@@ -53,6 +53,8 @@ TunnelShortfall::TunnelShortfall(const Window& window, Ledger& ledger, const Ser
   if (!left || !came || ledger.matched() == 0 || !window.blindness(window.to, window.slots).empty()) return;
   left_ = std::move(*left);
   came_ = std::move(*came);
+  // What arrives under other addresses may be missing from the count.
+  if (ledger.shows_rewriting() || !is_at_work_throughout()) return;
   const Time first = time_of(window.slots.begin + 1);
   const Time last = time_of(slot_holding(std::min(ledger.missing_until(), window.end() - ledger.median_delay())));
   double of_crossing_flows = 0;
@@ -75,9 +77,11 @@ double TunnelShortfall::least_lost(Time first, Time last) const {
          (after.likeliest - before.likeliest) - deviations * std::sqrt(before.variance + after.variance);
 }
 
-bool TunnelShortfall::has_frames_about(Time sent) const {
-  const Slot due = slot_holding(sent + ledger_.median_delay());
-  return frames_.sum({due - 1, due + 2}) > 0;
+bool TunnelShortfall::is_at_work_throughout() const {
+  for (Slot slot = window_.slots.begin; slot < window_.slots.end; ++slot) {
+    if (came_[slot] > 0 && frames_.sum({slot - 1, slot + 2}) == 0) return false;
+  }
+  return true;
 }
 
 bool TunnelShortfall::nothing_came_for(Time sent) const {
@@ -89,10 +93,8 @@ bool TunnelShortfall::includes(const Packet& packet) {
   const Time sent = packet.sent->at();
   const Account& flow = ledger_.account_of(packet.group->flow);
   const auto [before, after] = flow.trail.matches_around(sent);
-  const bool crossed_before = before && has_frames_about(*before);
-  const bool crossed_after = after && has_frames_about(*after);
-  if (nothing_came_for(sent)) return crossed_before || crossed_after;
-  if (!crossed_before || !crossed_after) return false;
+  if (nothing_came_for(sent)) return before || after;
+  if (!before || !after) return false;
   const std::vector<Time>& missing = missing_[&flow];
   return std::ranges::upper_bound(missing, *after) - std::ranges::lower_bound(missing, *before) == 1;
 }

@@ -26,7 +26,8 @@ class TunnelShortfall {
  private:
   /// Of the packets that left from `first` to `last`, sampled or not.
   [[nodiscard]] double least_lost(Time first, Time last) const;
-  [[nodiscard]] bool has_frames_about(Time sent) const;
+  /// Whether the tunnel has frames whenever anything comes. One that begins or ends takes flows or gives them back.
+  [[nodiscard]] bool is_at_work_throughout() const;
   [[nodiscard]] bool nothing_came_for(Time sent) const;
 
   const Window& window_;
