@@ -65,12 +65,16 @@ Seed 975000114 was right already. Of 300 fresh seeds, `simulate --mode routes --
 | 976100144 | `identical_packets` for a group's packet whose source was off, and whose sightings lay far apart | `inconclusive`, as for unicast |
 | 976100248, 976100288 | No wrong row. A leg has 3 of 100, and 1 of 492, packets undecided. | As before |
 
-Two wrong counts came from `mix.py --routes 1 --detours 1`:
+More wrong rows came from `mix.py --routes 1 --detours 1`:
 
 | Mix | Cause | Fix |
 |---|---|---|
 | 956001646 | A second carrier's copy came seconds late. By then the other circuit was idle and left out, so the stage seemed to be one probe, which would have marked a repeat. | Idle hand-offs count towards looking back. They are awaited only if an edge got the bytes and no other hand-off did. |
 | 956000177 | A packet for a host that had moved to a hub was excused by a tunnel first, and so counted in the hub's transit | It is a repeat there |
+| 956000039 | A hub passed a packet to the other carrier, and a twin from before the window had come by its own. That passed for a copy which a healthy tap had missed, in 3 of 6 seeds. | Neither arrival may precede the departure |
+| 956000091, 956106624 | Hop samples named a standby to a third site beside the leaky tap | A row names no hand-off that its path cannot use |
+
+Six more are not mended, and are in `tests/known/mixes`: false duplicates on a leg (956000017), two untrue reasons (956002015, 1071000247), and good clocks that are degraded (971000126, 1071000315, 1071000471).
 
 ## What it costs
 

@@ -67,9 +67,9 @@ std::vector<Blindness> missed_departures(const Window& window, const Stretch& st
     const std::string& own = carrier_at(sent[0].node);
     const Sighting& other = far[carrier_at(far[0].node) == own ? 1 : 0];
     const Sighting& arrival = far[carrier_at(far[0].node) == own ? 0 : 1];
-    if (own.empty() || carrier_at(arrival.node) != own || carrier_at(other.node) == own ||
-        other.at() + stretch.slack < sent[0].at())
-      return;
+    if (own.empty() || carrier_at(arrival.node) != own || carrier_at(other.node) == own) return;
+    // An earlier arrival is a twin's, on either carrier: a hub may have passed this packet to the other one.
+    if (std::min(arrival.at(), other.at()) + stretch.slack < sent[0].at()) return;
     NodeSet taps = 0;
     for_each_node(near, [&](Node node) { taps |= carrier_at(node) == carrier_at(other.node) ? only(node) : 0; });
     if (taps == 0) return;
