@@ -130,7 +130,8 @@ These 180 variants are new: moves 0.02 to 0.4 s before outages at 3.05, 3.5 and 
 The last row is still wrong (`tests/known/mixes/moved-host-false-loss-*`). Only that site's captures differ, and a lane reads no third site but its hubs.
 
 Two wrong guesses: I first looked for an outage that lasts to the window's end, and the mix's own ends 0.2 s sooner. Then any pause counted as an
-outage, so the end of a run's traffic put an earlier outage's packets in doubt (mix 47 of `test_nat_loss.py`).
+outage, so the end of a run's traffic put an earlier outage's packets in doubt (mix 47 of `test_nat_loss.py`). It took two more
+fixes to end that kind: a dead flow's last second (mason-2), and a run whose very last packet a hub with no edge dropped (mix 1091504).
 
 ## The price
 

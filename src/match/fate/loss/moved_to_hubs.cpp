@@ -22,7 +22,8 @@ std::vector<TwoWayOutage> two_way_outages(const Window& window, const Ledger& le
   for (size_t index = 0; index < matches.size(); ++index) {
     const Time last = matches[index];
     const Time end = index + 1 < matches.size() ? matches[index + 1] : window.end();
-    if (end - last < one_second || between(ledger.unarrived(), last, end).empty()) continue;
+    // Traffic that has merely stopped may have lost its last packet too.
+    if (end - last < one_second || between(ledger.unarrived(), last + usual_longest_delay, end).empty()) continue;
     const SlotRange dark{slot_holding(last + usual_longest_delay) + 1, slot_holding(last + one_second)};
     const auto records_back_at = [&](Stage stage) {
       return static_cast<int64_t>(records_in(window.route.reverse->blocks(opposite(stage), dark)));
