@@ -6,6 +6,7 @@
 #include "config/routes.h"
 #include "match/circuits.h"
 #include "match/lane_input.h"
+#include "match/legs/idle.h"
 #include "match/legs/legs.h"
 #include "match/notices/new_notices.h"
 #include "match/quiet.h"
@@ -268,6 +269,7 @@ Scouting Matcher::scout(config::Lane lane, Second second) {
   for (int direction = 0; direction < 2; ++direction) {
     Route route = without_idle_circuits(input.route(direction), second, first_horizon(second));
     scout_passing(route, second, found);
+    scout_hubs(input.route(direction), second, found);
     if (route.track->empty()) continue;
     route.reviews = state_->reviews.get();
     scout_taps(route, second, input.scouted(second - 1, direction), input.scouted(second, direction), found);

@@ -1,5 +1,6 @@
 #include "match/quiet.h"
 
+#include "batch/unseen_departures.h"
 #include "match/circuits.h"
 #include "match/input/window.h"
 
@@ -28,6 +29,7 @@ bool is_plain(const batch::Header& header) {
 bool has_a_loose_clock(const batch::Header& header) { return 2 * header.clock.axis_error >= slot_length; }
 
 bool would_see_departures(const config::Network& network, const batch::Header& header) {
+  if (std::ranges::any_of(header.notices, batch::is_of_unseen_departures<batch::Notice>)) return false;
   const config::Probe* probe = header.unhealthy.empty() ? nullptr : network.probe(header.probe);
   if (probe == nullptr || probe->position != config::Position::handoff) return true;
   const auto is_a_partner = [&](config::ProbeId other) { return config::are_partners(*probe, *network.probe(other)); };

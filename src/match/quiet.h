@@ -24,7 +24,8 @@ class Holdings;
 [[nodiscard]] bool has_a_loose_clock(const batch::Header& header);
 
 /// Whether packets can have left by the probe in that slot only if it has their slices. Otherwise a hub may be alone in
-/// seeing them. A standby's tap is often silent or has no link, so that does not count against it.
+/// seeing them. A standby's tap is often silent or has no link, so that does not count against it. A hub's word
+/// does (batch/unseen_departures.h).
 [[nodiscard]] bool would_see_departures(const config::Network& network, const batch::Header& header);
 /// The same for one probe in all the slots that any verdict on the second reads. False if one has no batch.
 [[nodiscard]] bool would_see_departures(const config::Network& network, const Holdings& probe, Second second);

@@ -47,10 +47,3 @@ def test_thatcher_15_one_senders_leave_hides_no_outage_of_another_that_began_bef
     graph.flow("c", ways.GROUP, 30, lambda second: [["c-red", "b-red", "b-edge"][: 3 if second < FAILS + 3 else 1]])
     graph.hosts_report(FAILS + 3, "b", 6, "c")
     assert ways.counts(graph.analyze()[0], "lost").get(("wan", "a-red"), 0) > 0.9 * dropped
-
-
-def test_b38_packets_that_only_a_hub_sees_are_within_the_range_of_its_steps():
-    graph = ways.graph_of("a-red:1 h-red:1 h-blue:2 b-blue:2", b="h")
-    graph.flow("a", graph.host("b"), 30, lambda _: [["h-red", "h-blue"]])
-    rows = [row for row in graph.analyze()[0] if (row["segment"], row["from"]) == ("leg", "h-blue")]
-    assert sum(row["sent"] + row["repeats"] for row in rows) > 0

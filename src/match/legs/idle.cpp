@@ -1,15 +1,46 @@
 #include "match/legs/idle.h"
 
+#include "batch/unseen_departures.h"
 #include "match/circuits.h"
 #include "match/quiet.h"
 #include "match/segment.h"
 
 namespace sojourn::match {
+namespace {
+
+/// Until the next has surely reached the probe.
+constexpr Slot word_lasts_slots = 4 * slots_per_second;
+
+/// A lane that is asleep waits for no review, so only a caller that scouts ahead of every verdict may read one.
+bool has_word_in_its_review(const Route& route, Node node, Second second) {
+  if (route.reviews == nullptr || route.open_review != OpenReview::none) return false;
+  const auto review = route.reviews->find(route.taps[node].probe->id);
+  return review != route.reviews->end() &&
+         std::ranges::any_of(review->second.doubts_in(second), batch::is_of_unseen_departures<TapDoubt>);
+}
+
+}  // namespace
+
+void scout_hubs(const Route& route, Second second, Scouting& found) {
+  const SlotRange own{first_slot_of(second), first_slot_of(second + 1)};
+  if (route.on_the_way == 0 || route.through->blocks(passing_stage, own).empty()) return;
+  Window ends(route, route.departure_stage(), route.arrival_stage(), second, first_horizon(second));
+  if (has_traffic(ends)) return;
+  const NodeSet sources = route.departures() & ~route.unusable;
+  if (!ends.require(sources, ends.slots)) {
+    return for_each_node(ends.lacking(), [&](Node node) {
+      found.awaited.emplace_back(route.taps[node].probe->id, ends.first_lacking(node));
+    });
+  }
+  const batch::Notice word = batch::word_of_unseen_departures({own.begin, own.end + word_lasts_slots});
+  for_each_node(sources, [&](Node node) { found.notices.push_back({route.taps[node].probe->id, word}); });
+}
 
 bool source_would_see(const Route& route, Second second) {
   bool all = true;
   for_each_node(route.departures() & ~route.unusable, [&](Node node) {
-    all = all && would_see_departures(*route.network, *route.taps[node].holdings, second);
+    all = all && would_see_departures(*route.network, *route.taps[node].holdings, second) &&
+          !has_word_in_its_review(route, node, second);
   });
   return all;
 }

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "match/input/route.h"
+#include "match/matcher.h"
 
 namespace sojourn::match {
 
@@ -15,6 +16,9 @@ struct Idleness {
 };
 
 [[nodiscard]] Idleness idleness_of(const Route& route, Second second);
+
+/// Tells the source's probes if only a hub saw the path in that second. The path is then idle no longer.
+void scout_hubs(const Route& route, Second second, Scouting& found);
 
 [[nodiscard]] bool source_would_see(const Route& route, Second second);
 

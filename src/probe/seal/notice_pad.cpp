@@ -2,6 +2,7 @@
 
 #include "batch/tunnel_user.h"
 #include "batch/uncleared.h"
+#include "batch/unseen_departures.h"
 
 namespace sojourn::probe {
 namespace {
@@ -28,8 +29,10 @@ bool is_of_a_fault(const batch::Notice& notice) {
          !batch::is_of_an_uncleared_tap(notice);
 }
 
-/// One that only clears a tunnel must not crowd out a doubt.
-bool is_a_doubt(const batch::Notice& notice) { return !batch::TunnelUser::in(notice); }
+/// One that only clears a tunnel, or asks for more rows, must not crowd out a doubt.
+bool is_a_doubt(const batch::Notice& notice) {
+  return !batch::TunnelUser::in(notice) && !batch::is_of_unseen_departures(notice);
+}
 
 }  // namespace
 
