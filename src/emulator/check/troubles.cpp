@@ -25,6 +25,15 @@ Window around_step(const ClockRule& rule) {
   return {rule.step_at_s - size_s, rule.step_at_s + size_s};
 }
 
+/// Whether a probe gives this reason of its own tap.
+bool is_a_taps_own_word(Reason reason) {
+  using enum Reason;
+  constexpr std::array reasons{capture_drops,   offload,        frames_cut_short, not_capturing, spool_lost,
+                               retired,         never_reported, clock_step,       tap_silent,    frames_unreadable,
+                               settings_differ, over_budget,    clock_uncertain};
+  return std::ranges::count(reasons, reason) > 0;
+}
+
 bool may_hold_sampled_pings(const results::Row& row) {
   return row.one_in > 1 && (!row.flow || row.flow->proto == proto_icmp || row.flow->proto == 58);
 }
@@ -246,9 +255,11 @@ bool Troubles::bear_out(const match::Cause& cause, const results::Row& row, cons
       return bear_out_between(cause, row, {ends.segment, ends.near_stage, stage}, doubts);
   }
   // Only a hub's taps could show that its balancer did not move a datagram.
-  if (doubts.missing_datagram && crosses_wan(ends) && cause.reason != Reason::inconclusive &&
-      names_a_tap_of(cause, {stage_into_hub(0)}) && !is_step(ends.segment))
-    return bear_out_between(cause, row, {ends.segment, 1, stage_into_hub(0)}, doubts);
+  if ((doubts.missing_datagram || doubts.bypassed) && crosses_wan(ends)) {
+    const std::optional<size_t> tap = named_at_a_hub(cause, ends);
+    if (tap && is_a_taps_own_word(cause.reason) && bear_out_at(*tap, ends.far_stage, cause, row, ends, doubts))
+      return true;
+  }
   if (!is_step(ends.segment)) return bear_out_between(cause, row, ends, doubts);
   // A packet that is missing from a leg may have gone by any of the route's hand-offs.
   const int hubs = stage_into_hub(0);
@@ -262,8 +273,22 @@ bool Troubles::bear_out_between(const match::Cause& cause, const results::Row& r
   const auto is_named = [&](size_t tap) { return emulation_.taps()[tap].name == cause.probe; };
   const int stage = std::ranges::any_of(route_.stages[ends.near_stage], is_named) ? ends.near_stage : ends.far_stage;
   const auto named = std::ranges::find_if(route_.stages[stage], is_named);
-  if (named == route_.stages[stage].end()) return false;
-  const size_t tap = *named;
+  return named != route_.stages[stage].end() && bear_out_at(*named, stage, cause, row, ends, doubts);
+}
+
+/// Of the route's hubs, or a hand-off of a destination that is a hub.
+std::optional<size_t> Troubles::named_at_a_hub(const match::Cause& cause, const SegmentEnds& ends) const {
+  std::vector<size_t> taps;
+  for (const size_t handoff : route_.stages[stage_into_hub(0)])
+    std::ranges::copy(emulation_.sites()[emulation_.taps()[handoff].site].taps, std::back_inserter(taps));
+  if (ends.far_stage == 3 && !emulation_.sites()[route_.dst].transit_routes.empty())
+    std::ranges::copy(route_.stages[2], std::back_inserter(taps));
+  const auto named = std::ranges::find(taps, cause.probe, [&](size_t tap) { return emulation_.taps()[tap].name; });
+  return named != taps.end() ? std::optional(*named) : std::nullopt;
+}
+
+bool Troubles::bear_out_at(size_t tap, int stage, const match::Cause& cause, const results::Row& row,
+                           const SegmentEnds& ends, Doubts doubts) const {
   const double slack_s = stated_slack_s(ends, around(row.time, 0, loss_wait_s_ + distrust_s));
   const Span span = around(row.time, loss_wait_s_ + look_back_s + 2 * slack_s, loss_wait_s_ + distrust_s + slack_s);
   const Span long_span = around(row.time, loss_wait_s_ + longest_look_back_s, loss_wait_s_ + distrust_s);

@@ -127,6 +127,9 @@ class Troubles {
 
   [[nodiscard]] bool bear_out_between(const match::Cause& cause, const results::Row& row, const SegmentEnds& ends,
                                       Doubts doubts) const;
+  [[nodiscard]] bool bear_out_at(size_t tap, int stage, const match::Cause& cause, const results::Row& row,
+                                 const SegmentEnds& ends, Doubts doubts) const;
+  [[nodiscard]] std::optional<size_t> named_at_a_hub(const match::Cause& cause, const SegmentEnds& ends) const;
   [[nodiscard]] std::vector<Spell> spells_of(const Tap& tap) const;
   [[nodiscard]] Span around(Second second, double before_s, double after_s) const;
   [[nodiscard]] Span reach_from(Nanos time) const;

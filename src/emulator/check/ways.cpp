@@ -233,6 +233,24 @@ void RouteWays::doubt_routed_copies(const Packet& packet, const Troubles& troubl
   }
 }
 
+/// A packet to a host that has moved to a hub comes there as one does that is to cross it, and its answer leaves as one
+/// does that the hub has long held. An answer that two taps see, or that goes no further, may also seem to come.
+void RouteWays::doubt_a_guest(const Packet& packet, WayDoubts& doubts) const {
+  const int stage = packet.bypasses(2) ? 2 : 1;
+  std::vector<SpareFrame> frames;
+  for (const size_t tap : route_.stages[into_hub]) {
+    if (const Sighting sighting = sight(emulation_.taps()[tap], packet, stage); sighting.seen) {
+      frames.push_back({{tap, packet.at[stage], datagram_at(route_, packet, stage).flow, sighting.copies},
+                        stage == 2 ? Segment::transit : Segment::leg});
+    }
+  }
+  for (SpareFrame frame : frames) {
+    doubts.spares.push_back(frame);
+    frame.segment = Segment::transit;
+    if (stage == 1 && (frames.size() > 1 || packet.at[2] == never)) doubts.spares.push_back(frame);
+  }
+}
+
 void RouteWays::note_arrival(const Packet& packet, const Troubles& troubles) {
   const FlowKey& flow = packet.sent.flow;
   for (const int stage : {2, 3}) {
@@ -257,16 +275,7 @@ WayDoubts RouteWays::doubts_of(const Packet& packet, const Troubles& troubles) {
     doubts.of_steps |= hubs_may_miss;
   }
   if (packet.hub_count > 0 && has_left) doubt_routed_copies(packet, troubles, doubts);
-  // A packet to a host that has moved to a hub comes there as one does that is to cross it.
-  // And its answer leaves as one does that the hub has long held.
-  for (const auto& [stage, segment] : {std::pair(2, Segment::transit), std::pair(1, Segment::leg)}) {
-    if (!hubs_.contains(packet.guest_of) || !packet.bypasses(stage)) continue;
-    for (const size_t tap : route_.stages[into_hub]) {
-      if (const Sighting sighting = sight(emulation_.taps()[tap], packet, stage); sighting.seen)
-        doubts.spares.push_back(
-            {{tap, packet.at[stage], datagram_at(route_, packet, stage).flow, sighting.copies}, segment});
-    }
-  }
+  if (hubs_.contains(packet.guest_of)) doubt_a_guest(packet, doubts);
   if (packet.group == 0) return doubts;
   doubts.is_declared = groups_.at(packet.group).has_one_declared_feeder;
   note_arrival(packet, troubles);

@@ -81,6 +81,7 @@ class RouteWays {
   void doubt_the_branch(const Packet& packet, const Frames& frames, const Troubles& troubles, WayDoubts& doubts) const;
   void doubt_lone_frames(const Frames& frames, const Troubles& troubles, WayDoubts& doubts) const;
   void doubt_routed_copies(const Packet& packet, const Troubles& troubles, WayDoubts& doubts) const;
+  void doubt_a_guest(const Packet& packet, WayDoubts& doubts) const;
   void note_arrival(const Packet& packet, const Troubles& troubles);
 
   const Emulation& emulation_;
