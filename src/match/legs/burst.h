@@ -23,6 +23,12 @@ struct Burst {
   }
 };
 
+inline uint32_t frames_in(const Journey& visits) {
+  uint32_t frames = 0;
+  for (const Visit& visit : visits) frames += 1 + visit.extra_copies;
+  return frames;
+}
+
 /// Whether one side of a probe has two of these sightings.
 inline bool has_two_alike(const Journey& visits) {
   return std::ranges::any_of(visits, [&](const Visit& one) {

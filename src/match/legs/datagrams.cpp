@@ -25,7 +25,7 @@ void DatagramFollower::follow(const Burst& burst, const Journey& journey, const 
 
 bool DatagramFollower::arrives_torn(const Burst& burst, const Visit& arrival) {
   const uint8_t came = book_.later_fragments(arrival);
-  const uint8_t passed = burst.on_the_way.front().later_fragments;
+  const uint8_t passed = burst.on_the_way.empty() ? 0 : burst.on_the_way.front().later_fragments;
   // A leg before the hub may have done both.
   if (passed > 0 && came <= passed)
     return came < passed || (!burst.sent.empty() && itinerary_.is_torn(burst.on_the_way.front()));

@@ -88,6 +88,7 @@ class Itinerary {
   [[nodiscard]] NodeSet leaky() const { return customs_.leaky(); }
   /// Steps of some packets with no twin, which tie the clocks together.
   [[nodiscard]] std::span<const PlainPacket> witnesses() const { return witnesses_; }
+  [[nodiscard]] bool is_an_earlier_twin(const Place& seen, const Place& sent) const;
 
  private:
   [[nodiscard]] Burst gather(const Group* at_ends, const Group* passing);
@@ -101,7 +102,6 @@ class Itinerary {
   [[nodiscard]] bool survey_plain(GroupPair groups);
   void learn(const Group& group, const Stops& stops);
   [[nodiscard]] bool learn_from_copies(const Burst& burst);
-  [[nodiscard]] bool is_an_earlier_twin(const Place& seen, const Place& sent) const;
   [[nodiscard]] bool would_see_it_leave(const Sighting& seen, Time trip);
   [[nodiscard]] bool leaves_the_source_around(FlowId flow, Time time);
   [[nodiscard]] bool began_at_a_hub(const Burst& burst, const Journey& journey);

@@ -1,12 +1,12 @@
 #include "match/legs/steps.h"
 
 #include "match/fate/loss/ledger.h"
-#include "match/fate/twins/habits.h"
 #include "match/legs/copies.h"
 #include "match/legs/group_steps.h"
 #include "match/legs/overhearing.h"
 #include "match/legs/sieve.h"
 #include "match/legs/step_book.h"
+#include "match/legs/twin_steps.h"
 #include "match/legs/unicast_steps.h"
 
 namespace sojourn::match {
@@ -25,23 +25,9 @@ bool passes_once(const Burst& burst, const Journey& journey) {
   return is_whole;
 }
 
-uint32_t frames_in(const Journey& visits) {
-  uint32_t frames = 0;
-  for (const Visit& visit : visits) frames += 1 + visit.extra_copies;
-  return frames;
-}
-
-/// A packet as `wan` counted it.
-struct Sender {
-  Visit sent;
-  std::optional<Visit> arrival;
-  Packet ruling;
-};
-using Senders = boost::container::small_vector<Sender, 1>;
-
 /// Whether it left several times, and `wan` took each for one packet.
-bool counts_each_copy(const Burst& burst, const Senders& senders) {
-  const auto is_one = [](const Sender& one) { return one.ruling.count == 1 && !one.ruling.is_repeat; };
+bool counts_each_copy(const Burst& burst, const RuledSenders& senders) {
+  const auto is_one = [](const RuledSender& one) { return one.ruling.count == 1 && !one.ruling.is_repeat; };
   return senders.size() > 1 && senders.size() == burst.sent.size() && !burst.may_be_scattered &&
          std::ranges::all_of(senders, is_one);
 }
@@ -92,7 +78,7 @@ class StepFollower {
   }
 
   /// False unless they left by circuits that cannot meet, and `wan` counted each.
-  bool follow_copies_apart(const Burst& burst, const Senders& senders) {
+  bool follow_copies_apart(const Burst& burst, const RuledSenders& senders) {
     if (!counts_each_copy(burst, senders)) return false;
     std::vector<Burst> copies = copies_apart(route_, window_.slack, burst);
     for (Burst& copy : copies) follow(copy);
@@ -100,7 +86,7 @@ class StepFollower {
   }
 
   /// False unless a hub sent it back, so that the source's taps saw it go, come and go again by another hand-off.
-  bool follow_there_and_back(const Burst& burst, const Senders& senders) {
+  bool follow_there_and_back(const Burst& burst, const RuledSenders& senders) {
     if (burst.sent.size() != 3 || burst.on_the_way.size() != 2 || burst.arrived.size() > 1 || senders.size() != 1 ||
         burst.has_twins)
       return false;
@@ -121,129 +107,26 @@ class StepFollower {
   void follow(Burst& burst) {
     if (!begins_a_step(burst) || follow_one_by_one(burst)) return;
     if (is_multicast(route_, burst.group->flow)) return groups_.follow(burst);
-    const Senders senders = senders_of(burst);
+    const RuledSenders senders = senders_.senders_of(burst);
     if (senders.empty()) return follow_stranger(burst);
     if (follow_copies_apart(burst, senders) || follow_there_and_back(burst, senders)) return;
     if (burst.on_the_way.empty() && !burst.may_be_scattered &&
         (senders.size() > 1 || !senders.front().ruling.left_once)) {
-      for (const Sender& sender : senders) follow_directly(burst, sender);
+      for (const RuledSender& sender : senders) follow_directly(burst, sender);
     } else if (follow_copies(burst, senders)) {
       return;
-    } else if (const Sender* passing = the_one_that_passed(senders, burst)) {
-      for (const Sender& sender : senders) follow(burst, sender, &sender == passing ? burst.on_the_way : Journey());
+    } else if (const RuledSender* passing = the_one_that_passed(senders, burst)) {
+      for (const RuledSender& sender : senders)
+        follow(burst, sender, &sender == passing ? burst.on_the_way : Journey());
     } else {
-      follow_twins(burst, senders);
-    }
-  }
-
-  [[nodiscard]] Senders senders_of(const Burst& burst) {
-    Senders senders;
-    for (std::optional<Second> asked; const Visit& sent : burst.sent) {
-      const Second second = second_of(sent.seen->slot);
-      if (asked && second <= *asked) continue;
-      asked = second;
-      const WanOutcome* wan = steps_.consult(outcomes_, window_, second);
-      if (wan == nullptr) {
-        // Twins may go on for seconds, and each of those needs a provisional row.
-        if (burst.sent.size() > 1 || burst.arrived.empty())
-          senders.push_back({sent, std::nullopt, {.fate = Fate::pending, .is_repeat = burst.sent.size() > 1}});
-        continue;
-      }
-      for (const Ruling& ruling : wan->on(*burst.group)) {
-        const Visit* left = find_at(burst.sent, ruling.sent);
-        const Visit* came = ruling.arrival ? find_at(burst.arrived, *ruling.arrival) : nullptr;
-        if (left != nullptr)
-          senders.push_back({*left, came != nullptr ? std::optional(*came) : std::nullopt, ruling.packet});
-      }
-      if (burst.sent.size() > 1) add_if_plain(burst, sent, *wan, senders);
-    }
-    if (senders.empty() && burst.sent.size() == 1 && !burst.arrived.empty())
-      senders.push_back({burst.sent.front(), burst.arrived.front(), {.fate = Fate::delivered, .left_once = true}});
-    if (senders.empty() && arrived_translated(burst))
-      senders.push_back({burst.sent.front(), std::nullopt, {.fate = Fate::delivered, .left_once = true}});
-    doubt_stand_ins(burst, senders);
-    if (senders.size() == 1) add_thinned_twins(burst, senders);
-    if (senders.size() == 1) {
-      take_swapped_arrival(burst, senders.front());
-      add_copies(burst, senders.front());
-    }
-    return senders;
-  }
-
-  /// `wan` may call one twin delivered in the place of another, which is in another burst with their arrival.
-  static void doubt_stand_ins(const Burst& burst, Senders& senders) {
-    const auto is_delivered = [](const Sender& one) { return one.ruling.fate == Fate::delivered; };
-    if (!burst.has_twins || std::cmp_less_equal(std::ranges::count_if(senders, is_delivered), frames_in(burst.arrived)))
-      return;
-    for (Sender& one : senders) {
-      if (is_delivered(one) && one.ruling.stands_in) one.ruling.give_up(Reason::identical_packets, one.sent.nodes);
-    }
-  }
-
-  /// Another second's `wan` has no ruling on a twin that its own rate passed over. That is no copy of this one.
-  static void add_thinned_twins(const Burst& burst, Senders& senders) {
-    const Sender ruled = senders.front();
-    if (ruled.ruling.left_once || ruled.ruling.duplicates > 0) return;
-    for (const Visit& sent : burst.sent) {
-      if (sent.node() == ruled.sent.node() && second_of(sent.seen->slot) != second_of(ruled.sent.seen->slot))
-        senders.push_back({sent, std::nullopt, {.fate = Fate::unknown, .is_repeat = true}});
-    }
-  }
-
-  /// For a packet with no ruling and no arrival. `wan` then paired it with one under other headers, which this longer
-  /// window has left unpaired. That one has its core.
-  [[nodiscard]] bool arrived_translated(const Burst& burst) {
-    const auto wan = outcomes_.find(window_.second);
-    if (burst.sent.size() != 1 || !book_.is_own(burst.sent.front()) || burst.has_twins || wan == outcomes_.end() ||
-        wan->second.horizon == earliest_slot || !wan->second.on(*burst.group).empty())
-      return false;
-    const auto core_of = [&](const Group& group, Stage stage) {
-      return packet::core_of(route_.track->groups().digest_of(group, group.within(stage, window_.slots).front()));
-    };
-    if (!arrived_cores_) {
-      arrived_cores_.emplace();
-      for (const Block& block : route_.track->blocks(route_.arrival_stage(), window_.slots)) {
-        for (const Group* group : block.groups) arrived_cores_->insert(core_of(*group, route_.arrival_stage()));
-      }
-    }
-    return arrived_cores_->contains(core_of(*burst.group, route_.departure_stage()));
-  }
-
-  /// If a twin went over two carriers, `wan` looked for this one only on its own. The hub shows that it changed them.
-  void take_swapped_arrival(const Burst& burst, Sender& sender) {
-    if (sender.ruling.fate != Fate::lost || burst.on_the_way.empty() || burst.arrived.empty()) return;
-    const Visit& arrival = burst.arrived.front();
-    if (affinity(route_, sender.sent.node(), arrival.node()) >= 0 || book_.is_slow(sender.sent, arrival) ||
-        is_seen_twice(burst) || arrival.at() + window_.slack < burst.on_the_way.back().at() ||
-        book_.later_fragments(arrival) < book_.later_fragments(sender.sent) || datagrams_.arrives_torn(burst, arrival))
-      return;
-    sender.arrival = arrival;
-    sender.ruling.fate = Fate::delivered;
-  }
-
-  /// `wan` keeps no ruling on a packet that arrived and had no twin in its window, which may be shorter than this one.
-  void add_if_plain(const Burst& burst, const Visit& sent, const WanOutcome& wan, Senders& senders) const {
-    const SlotRange read{full_window(second_of(sent.seen->slot), window_.loss_wait, 0).begin, wan.horizon};
-    const auto was_read = [&](const Visit& one) { return read.contains(one.seen->slot); };
-    const auto arrival = std::ranges::find_if(burst.arrived, was_read);
-    if (wan.on(*burst.group).empty() && std::ranges::count_if(burst.sent, was_read) == 1 &&
-        arrival != burst.arrived.end())
-      senders.push_back({sent, *arrival, {.fate = Fate::delivered, .left_once = true}});
-  }
-
-  static void add_copies(const Burst& burst, Sender& sender) {
-    for (const Visit& copy : burst.sent) {
-      if (copy.seen != sender.sent.seen) sender.sent.add_copy(copy);
-    }
-    for (const Visit& copy : burst.arrived) {
-      if (sender.arrival && copy.seen != sender.arrival->seen) sender.arrival->add_copy(copy);
+      twins_.follow(burst, senders);
     }
   }
 
   /// The sender that the sightings on the way belong to, or null if several may have made them. Of copies that went
   /// over several carriers, it is the one on the carrier by which they came.
-  [[nodiscard]] const Sender* the_one_that_passed(const Senders& senders, const Burst& burst) const {
-    const auto is_several = [&](const Sender& one) {
+  [[nodiscard]] const RuledSender* the_one_that_passed(const RuledSenders& senders, const Burst& burst) const {
+    const auto is_several = [&](const RuledSender& one) {
       // Further arrivals are a twin's, unless `wan` took them for copies.
       const bool has_company = one.arrival &&
                                one.sent.extra_copies + one.arrival->extra_copies > one.ruling.duplicates &&
@@ -254,11 +137,11 @@ class StepFollower {
     };
     if (std::ranges::any_of(senders, is_several)) return nullptr;
     if (burst.on_the_way.empty()) return &senders.front();
-    if (senders.size() == 1) return may_have_gone_two_ways(burst) ? nullptr : &senders.front();
-    if (has_copies_apart(burst.on_the_way, -1)) return nullptr;
+    if (senders.size() == 1) return twins_.may_have_gone_two_ways(burst) ? nullptr : &senders.front();
+    if (twins_.has_copies_apart(burst.on_the_way, -1)) return nullptr;
     const Node first = std::ranges::max_element(burst.on_the_way, {}, &Visit::hop_limit)->node();
-    const auto fit = [&](const Sender& one) { return affinity(route_, one.sent.node(), first); };
-    const Sender& best = *std::ranges::max_element(senders, {}, fit);
+    const auto fit = [&](const RuledSender& one) { return affinity(route_, one.sent.node(), first); };
+    const RuledSender& best = *std::ranges::max_element(senders, {}, fit);
     if (std::ranges::count(senders, fit(best), fit) > 1) return nullptr;
     // `wan` gives each copy the arrival on its own carrier, which a hub need not keep to.
     const Node last = std::ranges::min_element(burst.on_the_way, {}, &Visit::hop_limit)->node();
@@ -270,22 +153,12 @@ class StepFollower {
 
   /// Whether a hub's copies may be the rest of a run that the source's tap missed. `wan` then doubts that tap, or
   /// neither times the packet nor counts its copies.
-  [[nodiscard]] bool may_be_a_thinned_run(const Burst& burst, const Sender& sender) const {
+  [[nodiscard]] bool may_be_a_thinned_run(const Burst& burst, const RuledSender& sender) const {
     const Packet& ruling = sender.ruling;
     const bool is_doubted = doubts_the_source(burst, ruling) || (ruling.fate == Fate::delivered && !sender.arrival &&
                                                                  burst.sent.size() == 1 && ruling.duplicates == 0);
-    const auto is_a_run = [&](const Visit& one) { return one.extra_copies > 0 && !makes_copies(one.node()); };
+    const auto is_a_run = [&](const Visit& one) { return one.extra_copies > 0 && !twins_.makes_copies(one.node()); };
     return is_doubted && std::ranges::any_of(burst.on_the_way, is_a_run);
-  }
-
-  /// Whether one site saw the bytes twice with the same hop limit, more than `gap` apart.
-  [[nodiscard]] bool has_copies_apart(const Journey& visits, Time gap) const {
-    return std::ranges::any_of(visits, [&](const Visit& one) {
-      return std::ranges::any_of(visits, [&](const Visit& other) {
-        return &other > &one && other.hop_limit == one.hop_limit && other.at() - one.at() > gap &&
-               route_.taps[one.node()].site.contains(other.node());
-      });
-    });
   }
 
   /// Whether a probe's copies came too long after its visit's first sighting to be a mirror's.
@@ -298,27 +171,15 @@ class StepFollower {
     });
   }
 
-  /// Taps that see each other's frames do so at once.
-  [[nodiscard]] bool may_have_gone_two_ways(const Burst& burst) const {
-    const auto is_elsewhere = [&](const Visit& one) { return one.node() != burst.sent.front().node(); };
-    const Time gap = in_micros(batch::fold_window);
-    return std::ranges::any_of(burst.sent, is_elsewhere) &&
-           (has_copies_apart(burst.on_the_way, gap) || has_copies_apart(burst.arrived, gap));
-  }
-
   /// Whether a hub's late copies may be a twin that left while the source was blind, or before the window.
-  bool may_hide_a_twin(const Burst& burst, const Sender& sender) {
+  bool may_hide_a_twin(const Burst& burst, const RuledSender& sender) {
     const Time reach = burst.on_the_way.back().at() - burst.on_the_way.front().at() + usual_longest_delay;
     if (itinerary_.ends_blind()[0].find(sender.sent.at() - reach, sender.sent.at() + reach) != nullptr) return true;
+    Journey at_plain_taps;
+    std::ranges::copy_if(burst.on_the_way, std::back_inserter(at_plain_taps),
+                         [&](const Visit& one) { return !twins_.makes_copies(one.node()); });
     return burst.sent.size() == 1 && sender.ruling.duplicates == 0 &&
-           std::ranges::none_of(burst.on_the_way, [&](const Visit& one) { return makes_copies(one.node()); });
-  }
-
-  /// Whether a copy on another carrier may have left while that carrier's tap was blind.
-  bool has_an_unseen_copy(const Burst& burst) {
-    return passes_abreast(route_, burst.on_the_way) &&
-           itinerary_.ends_blind()[0].find(burst.on_the_way.front().at() - usual_longest_delay,
-                                           burst.on_the_way.back().at()) != nullptr;
+           (at_plain_taps.size() == burst.on_the_way.size() || has_two_alike(at_plain_taps));
   }
 
   /// Whether `wan` gave up on a unicast packet that was seen to leave once, for the sake of the source's taps alone.
@@ -330,14 +191,32 @@ class StepFollower {
   /// Whether a hub had it over two carriers, where the source may have missed one of them unawares.
   [[nodiscard]] bool has_a_missed_copy(const Burst& burst, const Packet& ruling) const {
     return doubts_the_source(burst, ruling) && passes_abreast(route_, burst.on_the_way) &&
-           (has_copies_apart(burst.on_the_way, 2 * window_.slack) ||
-            has_copies_apart(burst.arrived, in_micros(batch::fold_window)));
+           (twins_.has_copies_apart(burst.on_the_way, 2 * window_.slack) ||
+            twins_.has_copies_apart(burst.arrived, in_micros(batch::fold_window)));
   }
 
   const Blindness* hiding_a_twin(const Visit& sent, const Visit& next) {
     const Blindness* blind =
         itinerary_.ends_blind()[0].find(std::min(sent.at(), next.at() - usual_longest_delay), next.at());
     return blind != nullptr && itinerary_.is_unusual(sent, next) ? blind : nullptr;
+  }
+
+  /// Set if what the first hub saw may be a twin that the source's taps missed.
+  std::optional<Packet> doubt_of_a_missed_twin(const Burst& burst, const Journey& journey, const Packet& ruling) {
+    const bool is_early = journey[1].at() + window_.slack < journey[0].at();
+    if (!is_early && route_.arrivals().contains(journey.back().node())) return std::nullopt;
+    Packet unsure;
+    if (const Blindness* blind = hiding_a_twin(journey[0], journey[1])) {
+      unsure.give_up(blind->reason, blind->nodes);
+    } else if (doubts_the_source(burst, ruling) && !burst.arrived.empty() &&
+               itinerary_.is_unusual(journey[0], journey[1])) {
+      unsure.give_up(ruling.reason, ruling.blamed);
+    } else if (is_early && itinerary_.is_an_earlier_twin(*journey[1].seen, *journey[0].seen)) {
+      unsure.give_up(Reason::inconclusive, journey[0].nodes);
+    } else {
+      return std::nullopt;
+    }
+    return unsure;
   }
 
   /// Whether the last site saw only one side of it, and has its host.
@@ -357,7 +236,7 @@ class StepFollower {
       book_.add_doubt(burst, last, {.reason = Reason::address_moved, .nodes = only(last.node())}, true, nullptr);
   }
 
-  void follow(const Burst& burst, const Sender& sender, Journey on_the_way) {
+  void follow(const Burst& burst, const RuledSender& sender, Journey on_the_way) {
     const Packet& ruling = sender.ruling;
     const Visit* arrival = sender.arrival && ruling.fate == Fate::delivered ? &*sender.arrival : nullptr;
     // One that is late in all may have been in time on each step.
@@ -374,29 +253,27 @@ class StepFollower {
           !itinerary_.was_to_cross(burst.group->flow, journey)) ||
          ends_at_a_hub(burst, journey))) {
       const bool is_torn = route_.on_the_way.contains(journey.back().node()) && itinerary_.is_torn(journey.back());
+      const bool is_late = journey.size() > 1 && book_.is_slow(journey[journey.size() - 2], journey.back());
       doubt_its_transit(burst, journey);
       journey.pop_back();
-      return book_.add_steps(burst, journey, is_torn ? &ruling : &got_across);
+      return book_.add_steps(burst, journey, is_torn || is_late ? &ruling : &got_across);
     }
     const bool passes_a_hub = journey.size() > 1 && route_.on_the_way.contains(journey[1].node());
     if (passes_a_hub && ((has_twins_on_the_way(burst, journey) && may_hide_a_twin(burst, sender)) ||
-                         has_an_unseen_copy(burst) || has_a_missed_copy(burst, ruling)))
-      return follow_twins(burst, {sender});
+                         twins_.has_an_unseen_copy(burst) || has_a_missed_copy(burst, ruling)))
+      return twins_.follow(burst, {sender});
     // What the hub saw on another carrier may be a copy that the source missed.
     if (passes_a_hub && doubts_the_source(burst, ruling) && ruling.blamed != sender.sent.nodes &&
         journey[1].role == Role::comes && best_affinity(route_, journey[0].nodes, journey[1].nodes) < 0) {
       book_.add_steps(burst, {journey.front()}, &ruling);
       return follow_stranger(burst);
     }
-    // A twin may have left while the source was blind, and be what the hub saw.
-    const bool may_be_anothers =
-        passes_a_hub && (arrival == nullptr || journey[1].at() + window_.slack < journey[0].at());
-    if (const Blindness* blind = may_be_anothers ? hiding_a_twin(journey[0], journey[1]) : nullptr) {
-      Packet unsure;
-      unsure.give_up(blind->reason, blind->nodes);
-      book_.add_steps(burst, {journey.front()}, &unsure);
+    if (const auto unsure = passes_a_hub ? doubt_of_a_missed_twin(burst, journey, ruling) : std::nullopt) {
+      book_.add_steps(burst, {journey.front()}, &*unsure);
       journey.erase(journey.begin());
-      return void(book_unicast(book_, itinerary_, burst, journey, &unsure));
+      // The one that the source saw may have gone direct.
+      if (arrival != nullptr && itinerary_.may_come_direct(*arrival)) journey.pop_back();
+      return void(book_unicast(book_, itinerary_, burst, journey, &*unsure));
     }
     if (ruling.fate == Fate::lost && may_end_with_a_taps_copy(burst, journey)) {
       Packet unsure;
@@ -417,7 +294,7 @@ class StepFollower {
     const Visit& coming = journey[journey.size() - 2];
     return last.role == Role::goes && coming.node() == last.node() && coming.extra_copies + last.extra_copies == 0 &&
            std::ranges::count(burst.on_the_way, last.node(), &Visit::node) == 2 &&
-           (itinerary_.customs().mates_of(last.node()) & ~last.nodes) != 0 && makes_copies(last.node());
+           (itinerary_.customs().mates_of(last.node()) & ~last.nodes) != 0 && twins_.makes_copies(last.node());
   }
 
   /// For a journey that has just been booked. The last leg may have lost the packet, while a twin left unseen and went
@@ -434,8 +311,8 @@ class StepFollower {
   }
 
   /// False unless it is one packet with a copy on each of several carriers, and all its sightings fit that.
-  bool follow_copies(const Burst& burst, const Senders& senders) {
-    const auto fate_of = [](const Sender& one) { return one.ruling.fate; };
+  bool follow_copies(const Burst& burst, const RuledSenders& senders) {
+    const auto fate_of = [](const RuledSender& one) { return one.ruling.fate; };
     const bool wan_knows_all =
         counts_each_copy(burst, senders) &&
         std::cmp_equal(std::ranges::count(senders, Fate::delivered, fate_of), burst.arrived.size());
@@ -468,6 +345,8 @@ class StepFollower {
         book_.add_step(burst, step.from, nullptr, &got_across);
       } else if (is_doubtful(step) && !is_its_own_frame(burst, step.from, *beside(copies, step))) {
         book_.add_twin(burst, step.from, 1, true, false);
+      } else if (step.end == seen && is_torn_on(burst, step)) {
+        book_.add_step(burst, step.from, nullptr, ruling.fate == Fate::delivered ? nullptr : &ruling);
       } else if (step.end == missing && is_spare(step, ruling)) {
         book_.add_spare_copy(burst, step.from);
       } else {
@@ -479,9 +358,17 @@ class StepFollower {
     return true;
   }
 
+  bool is_torn_on(const Burst& burst, const CopyStep& step) {
+    return book_.later_fragments(step.to) < book_.later_fragments(step.from) &&
+           (route_.on_the_way.contains(step.to.node()) ? itinerary_.is_torn(step.to)
+                                                       : datagrams_.arrives_torn(burst, step.to));
+  }
+
   /// Whether its sightings can only be copies of one packet, however `wan` counted them.
-  [[nodiscard]] bool is_one_packet(const Burst& burst, const Senders& senders) const {
-    const auto is_plain = [](const Sender& one) { return one.ruling.count == 1 && one.ruling.later_fragments == 0; };
+  [[nodiscard]] bool is_one_packet(const Burst& burst, const RuledSenders& senders) const {
+    const auto is_plain = [](const RuledSender& one) {
+      return one.ruling.count == 1 && one.ruling.later_fragments == 0;
+    };
     // Beside a blind tap, a hub's going would pass for another copy's coming.
     const Time left = burst.sent.front().at();
     return itinerary_.blindness().find(left - window_.slack, left + usual_longest_delay + window_.slack) == nullptr &&
@@ -509,7 +396,7 @@ class StepFollower {
   }
 
   /// Twins that no site on the way saw have one leg, on which they fare as in `wan`.
-  void follow_directly(const Burst& burst, const Sender& sender) {
+  void follow_directly(const Burst& burst, const RuledSender& sender) {
     const Packet& ruling = sender.ruling;
     const Visit* arrival = sender.arrival && ruling.fate == Fate::delivered ? &*sender.arrival : nullptr;
     const Journey journey = itinerary_.put_in_order(burst, &sender.sent, {}, arrival);
@@ -525,7 +412,7 @@ class StepFollower {
   [[nodiscard]] Journey as_one_passing(const Burst& burst) const {
     const Journey& frames = burst.on_the_way;
     if (!burst.sent.empty() || frames.size() != 2 || frames_in(frames) != 2 || !has_two_alike(frames) ||
-        !makes_copies(frames[0].node()))
+        !twins_.makes_copies(frames[0].node()))
       return frames;
     Journey one{frames[0]};
     one[0].add_copy(frames[1]);
@@ -536,8 +423,12 @@ class StepFollower {
   /// there sent it. Its address does not tell which, since many hosts may share one, but its flow's later packets do.
   bool may_have_begun_at_a_hub(const Burst& burst, const Journey& journey) {
     const Visit& first = journey.front();
-    if (!burst.sent.empty() || first.role != Role::goes || !itinerary_.hubs_see_all() ||
-        !itinerary_.ends_blind()[0].empty())
+    // Two taps that see each other's frames make its leaving look like a bridge.
+    const bool seems_bridged = journey.size() > 1 && journey[1].role == Role::goes &&
+                               journey[1].node() != first.node() && journey[1].hop_limit == first.hop_limit;
+    const Time since = first.at() - usual_longest_delay - window_.slack;
+    if (!burst.sent.empty() || !(seems_bridged || (first.role == Role::goes && itinerary_.hubs_see_all())) ||
+        itinerary_.ends_blind()[0].find(since, first.at() + window_.slack) != nullptr)
       return false;
     if (!last_departures_) {
       last_departures_.emplace();
@@ -546,7 +437,18 @@ class StepFollower {
       }
     }
     const auto last = last_departures_->find(burst.group->flow);
-    return last == last_departures_->end() || last->second <= first.seen->slot;
+    // A host's old place still answers while the first questions reach its new one.
+    return last == last_departures_->end() || last->second <= slot_holding(first.at() + usual_longest_delay);
+  }
+
+  /// For a stranger that seems to have begun at a hub. If nothing saw it again, the source's tap may instead have
+  /// missed it unawares, and the hub have dropped it.
+  void doubt_a_lone_coming(const Burst& burst) {
+    const Visit& frame = burst.on_the_way.front();
+    if (burst.on_the_way.size() == 1 && burst.arrived.empty() &&
+        itinerary_.customs().usual_role_of(frame) != Role::goes &&
+        !itinerary_.lives_there(burst.group->flow, frame, Role::goes))
+      book_.add_doubt(burst, frame, {.reason = Reason::inconclusive, .nodes = route_.departures()}, true, nullptr);
   }
 
   /// The source's taps did not see it, or took it for a copy.
@@ -557,19 +459,19 @@ class StepFollower {
     const bool is_torn = arrival && datagrams_.arrives_torn(burst, *arrival);
     const Journey journey =
         itinerary_.trace(burst, nullptr, as_one_passing(burst), arrival && !is_torn ? &*arrival : nullptr);
-    if (journey.empty()) return;
+    if (journey.empty()) return doubt_a_lone_coming(burst);
     if (ends_at_a_hub(burst, journey)) {
       doubt_its_transit(burst, journey);
       return book_.add_steps(burst, {journey.begin(), journey.end() - 1}, &got_across);
     }
-    const bool arrives_twice = has_copies_apart(burst.arrived, in_micros(batch::fold_window)) &&
-                               !(is_single(arrival->nodes) && makes_copies(arrival->node()));
+    const bool arrives_twice = twins_.has_copies_apart(burst.arrived, in_micros(batch::fold_window)) &&
+                               !(is_single(arrival->nodes) && twins_.makes_copies(arrival->node()));
     // With no departure to count them by, one tap's copies may be identical packets that were sent back to back.
     const bool may_be_a_run = journey.front().extra_copies > 0 && is_single(journey.front().nodes);
     // It may be a slow packet, or a late copy of one that has been counted.
-    if (burst.has_twins || (arrives_twice && !passes_once(burst, journey)) || has_an_unseen_copy(burst) ||
+    if (burst.has_twins || (arrives_twice && !passes_once(burst, journey)) || twins_.has_an_unseen_copy(burst) ||
         has_twins_on_the_way(burst, journey) || may_be_a_run) {
-      for (const Journey& side : sides_of(burst, journey)) add_frames(burst, side, 0, false);
+      for (const Journey& side : twins_.sides_of(burst, journey)) twins_.add_frames(burst, side, 0, false);
     } else if (may_have_begun_at_a_hub(burst, journey)) {
       for (const Visit& visit : journey) {
         if (route_.on_the_way.contains(visit.node()))
@@ -590,147 +492,17 @@ class StepFollower {
     }
   }
 
-  /// Identical packets that were under way together. If they all arrived, each step delivered those that took it.
-  void follow_twins(const Burst& burst, const Senders& senders) {
-    const auto arrived = [](const Sender& one) { return one.ruling.fate == Fate::delivered; };
-    const auto is_sure = [&](const Sender& one) { return !one.ruling.is_repeat || arrived(one); };
-    // Of copies that went two ways, one may have been lost on a step though the packet arrived.
-    const bool all_arrived = std::ranges::count_if(senders, arrived) == std::ranges::count_if(senders, is_sure) &&
-                             std::ranges::any_of(senders, arrived) &&
-                             (senders.size() >= burst.sent.size() || !may_have_gone_two_ways(burst));
-    // A hub may swap carriers, so the repeat that did not arrive may have left by either.
-    const bool may_be_swapped = !std::ranges::all_of(senders, is_sure) && passes_abreast(route_, burst.on_the_way);
-    for (const Sender& sender : senders)
-      book_.add_twin(burst, sender.sent, sender.ruling.count, !is_sure(sender), all_arrived && !may_be_swapped);
-    const Journey journey = itinerary_.put_in_order(burst, &senders.front().sent, burst.on_the_way,
-                                                    burst.arrived.empty() ? nullptr : &burst.arrived.front());
-    const ptrdiff_t sure = std::ranges::count_if(senders, is_sure);
-    // A tap's copies could make up for a twin that went another way, or that it missed.
-    const auto has_all = [&](const Journey& side) {
-      return all_arrived && frames_in(side) == frames_in(burst.sent) && !has_two_views(burst, side) &&
-             std::ranges::none_of(side, [&](const Visit& one) { return makes_copies(one.node()); });
-    };
-    const std::vector<Journey> sides = sides_of(burst, journey);
-    for (const Journey& side : sides) {
-      const NodeSet site = route_.taps[side.front().node()].site;
-      const auto shows_a_gap = [&](const Journey& other) {
-        return site.contains(other.front().node()) && has_all(other);
-      };
-      if (frames_in(side) < frames_in(burst.sent) && sure == std::ssize(senders) &&
-          std::ranges::any_of(sides, shows_a_gap))
-        itinerary_.note_gap(burst.sent.front(), burst.on_the_way.back(), site & route_.on_the_way);
-      ptrdiff_t packets = side.front().is_guess ? 0 : 1;
-      if (has_all(side)) packets = sure;
-      // A repeat may be a lost packet, so it must be in the same row as those that are called delivered.
-      const bool is_one_row = std::ranges::all_of(side, [&](const Visit& one) {
-        return one.node() == side.front().node() && book_.is_own(one) == book_.is_own(side.front());
-      });
-      // And the one that arrived must not be one that the site missed.
-      const bool sees_all = (itinerary_.leaky() & site) == 0 &&
-                            itinerary_.blindness().find(burst.sent.front().at(), journey.back().at(), site) == nullptr;
-      // Nor one that went direct, while the site passed none on.
-      const bool passes_on = std::ranges::any_of(sides, [&](const Journey& other) {
-        return other.front().role == Role::goes && site.contains(other.front().node());
-      });
-      // Or while it never had them all.
-      const auto has_each = [&](const Journey& other) {
-        return site.contains(other.front().node()) && frames_in(other) >= frames_in(burst.sent);
-      };
-      const bool may_be_bypassed = !burst.arrived.empty() && std::ranges::none_of(sides, has_each) &&
-                                   itinerary_.may_come_direct(burst.arrived.front());
-      // A frame too many may be a twin that left while the source was blind, and was lost.
-      const bool knows_all =
-          sure == std::ssize(senders) &&
-          (frames_in(side) <= frames_in(burst.sent) ||
-           itinerary_.ends_blind()[0].find(side.front().at() - usual_longest_delay, side.back().at()) == nullptr);
-      add_frames(burst, side, packets,
-                 all_arrived && !has_an_unseen_copy(burst) &&
-                     ((is_one_row && sees_all && passes_on && !may_be_bypassed) || knows_all));
-    }
-  }
-
-  /// Whether two taps saw the bytes at once, though the twins all left by one hand-off. That is one frame.
-  [[nodiscard]] bool has_two_views(const Burst& twins, const Journey& side) const {
-    const auto is_elsewhere = [&](const Visit& one) { return one.node() != twins.sent.front().node(); };
-    const auto are_at_once = [&](const Visit& one, const Visit& other) {
-      return one.node() != other.node() && std::abs(one.at() - other.at()) <= in_micros(batch::fold_window);
-    };
-    return std::ranges::none_of(twins.sent, is_elsewhere) &&
-           std::ranges::find_first_of(side, side, are_at_once) != side.end();
-  }
-
-  [[nodiscard]] bool makes_copies(Node node) const {
-    return doubles_other_lanes(window_, node) || copy_lag_of(window_, node) > 0;
-  }
-
-  /// Whether one twin left by the carrier of a hub's sighting, and another did not.
-  [[nodiscard]] bool left_by_its_carrier(const Burst& burst, const Visit& seen) const {
-    const auto fits = [&](const Visit& sent) { return affinity(route_, sent.node(), seen.node()) > 0; };
-    return std::ranges::any_of(burst.sent, fits) && !std::ranges::all_of(burst.sent, fits);
-  }
-
-  [[nodiscard]] static bool passes_several_taps(const Burst& burst, NodeSet site) {
-    NodeSet taps = 0;
-    for (const Visit& one : burst.on_the_way) taps |= only(one.node());
-    return size_of(taps & site) > 1;
-  }
-
-  /// The sightings of twins at each side of each site on the way, with their roles. `journey` has them all as one.
-  [[nodiscard]] std::vector<Journey> sides_of(const Burst& burst, const Journey& journey) const {
-    std::vector<Journey> sides;
-    for (Visit twin : burst.on_the_way) {
-      const NodeSet site = route_.taps[twin.node()].site;
-      const auto likeness = [&](const Visit& visit) {
-        return std::tuple(site.contains(visit.node()), -std::abs(visit.hop_limit - twin.hop_limit),
-                          visit.nodes.contains(twin.node()));
-      };
-      const Visit& alike = *std::ranges::max_element(journey, {}, likeness);
-      if (!site.contains(alike.node())) continue;
-      const bool is_routed = std::ranges::any_of(
-          journey, [&](const Visit& one) { return site.contains(one.node()) && one.hop_limit != alike.hop_limit; });
-      const std::optional<Role> known =
-          is_routed ? std::nullopt : itinerary_.customs().role_of(burst.group->flow, twin);
-      // Twins that came by two carriers look like one packet that the site bridged.
-      const bool came_by_itself = !is_routed && !alike.is_guess && left_by_its_carrier(burst, twin) &&
-                                  itinerary_.customs().usual_role_of(twin) != Role::goes;
-      twin.role = known.value_or(came_by_itself ? Role::comes : alike.role);
-      // It did not, if other packets that come by that tap pass a router.
-      if (!is_routed && left_by_its_carrier(burst, twin) && itinerary_.customs().before_the_router(twin.node()) != 0 &&
-          passes_several_taps(burst, site))
-        twin.role = Role::comes;
-      twin.is_guess = !known && alike.is_guess;
-      const auto side = std::ranges::find_if(sides, [&](const Journey& one) {
-        return one.front().role == twin.role && site.contains(one.front().node());
-      });
-      (side != sides.end() ? *side : sides.emplace_back()).push_back(twin);
-    }
-    return sides;
-  }
-
-  /// The first so many of one side's frames are `packets`, and the rest are repeats.
-  void add_frames(const Burst& burst, const Journey& side, ptrdiff_t packets, bool are_delivered) {
-    for (const Visit& twin : side) {
-      if (const auto why = doubt_of_its_side(itinerary_, burst, twin, window_.slack)) {
-        book_.add_to_both_segments(burst, twin, *why, 1 + twin.extra_copies + route_.through->unrecorded(*twin.seen));
-        continue;
-      }
-      for (uint32_t frame = 0; frame <= twin.extra_copies; ++frame)
-        book_.add_twin(burst, twin, 1, packets-- <= 0, are_delivered);
-      if (const uint32_t more = route_.through->unrecorded(*twin.seen); more > 0)
-        book_.add_twin(burst, twin, more, true, false);
-    }
-  }
-
   const Route& route_;
   Window& window_;
   Itinerary& itinerary_;
   const WanOutcomes& outcomes_;
   std::map<std::pair<Node, Node>, bool> deaf_;  // What is_deaf_to() has said.
-  std::optional<std::set<uint32_t>> arrived_cores_;
   std::optional<boost::unordered_flat_map<FlowId, Slot>> last_departures_;
   Steps steps_;
   StepBook book_{route_, window_, itinerary_, steps_};
   DatagramFollower datagrams_{route_, window_, itinerary_, book_};
+  SenderFinder senders_{route_, window_, outcomes_, steps_, book_, datagrams_};
+  TwinSteps twins_{route_, window_, itinerary_, book_};
   GroupFollower groups_{window_, itinerary_, outcomes_, steps_, book_, datagrams_};
 };
 
