@@ -16,9 +16,13 @@ The *number* lost is the same in both truths. The far stage counts the tunnel's 
 A missing packet is not excused by the tunnel's frames if all of these hold. The older rules on [cover](cover.md) must still have let it through.
 
 - Over the window, the counts lack a packet for each missing packet of the flows that cross. Three deviations of the slots' edges are taken off, and so are the near taps' copies.
-- Its flow's samples just before and after it crossed while the tunnel was at work. If nothing at all came in the slot when it was due, one side will do.
+- The tunnel has frames whenever anything comes, and no packet is seen to come under other addresses.
+- Its flow's samples just before and after it crossed. If nothing at all came in the slot when it was due, one side will do.
 
-So a path's count of losses is never more than its taps' counts show. Only the flow that one is booked to rests on an assumption, which [the manual](../docs/limits.md) states.
+The second was missing when the rule first landed: I had only asked for frames beside the flow's own samples, and the sweeps below passed. Two older mixes then had false loss.
+In 214001706 a tunnel that was 600 ms slower ended during an outage, and its last packets outlived that. In 221000270 a public NAT left the far count empty, which read as an outage. The condition changes no figure in the table.
+
+So over a window, a path's count of losses is no more than its taps' counts show. Only the flow that one is booked to rests on an assumption, which [the manual](../docs/limits.md) states.
 The rows have no way to say that a path lost packets which no flow did. With one, the tunnel's own loss could be booked too.
 
 ## What it finds
