@@ -59,6 +59,8 @@ It had placed 50% of drops, against 71% before. The probes are off for the first
 At 40 sites, 6.4% of packets were undecided and 81% of loss was found. Its one group sent 70% of its flows through a spoke's hub and the rest direct, and a spoke with one carrier gets both on it. No `fed_by` could help, since both ways were true, and the captures do not decide it.
 So the load now has two groups in the same shares, one for each way, and declares them: 99.97% are decided and 97.4% of loss is found (0.5% of the traffic, 5 s, seed 60623). The checker's 99.9% counts a group's packets wherever `fed_by` leaves one feeder. The old traffic is `backbone-undeclared`, which is the one to compare with earlier releases.
 
+Its old wrong seeds have no wrong row through `scenarios`, on the old traffic: 7311 whole, and 60623, 60622 and 60631 for their first 8, 8 and 5 s. A 20-site cut shows three of their kinds at d6d16959, in 8 of 64 seeds, and `test_backbone.py` has one seed of each. The false duplicates of 60622 showed in none, nor in a live run at 40 sites.
+
 ## A wrong `fed_by`
 
 The search drops `fed_by` for a packet that it leaves no way, so the rows already show the contradiction. `ways/contradicted_feeds` reads it from a verdict's legs, as the check of circuits does.

@@ -246,6 +246,9 @@ bool Troubles::bear_out(const match::Cause& cause, const results::Row& row, cons
   if (cause.reason == Reason::way_unknown)
     return doubts.several_ways && names_a_tap_of(cause, {1, 2, stage_into_hub(0)});
   if (cause.reason == Reason::never_joined) return doubts.unjoined && names_a_tap_of(cause, {2, 3});
+  // A source's router that has been pruned drops the group before its hand-offs, as a fault there would.
+  if (cause.reason == Reason::left_group && ends.far_stage < 2)
+    return doubts.near_a_leave && names_a_tap_of(cause, {2});
   // Either stage of a receiver may be the one that knows of a leave.
   const auto is_named_and_absent = [&](size_t tap) {
     return emulation_.taps()[tap].name == cause.probe && has(tap, {Kind::absence}, around(row.time, 0, 0));

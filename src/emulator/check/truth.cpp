@@ -244,7 +244,7 @@ void RouteTruth::file(std::span<const Packet> copies, const SegmentEnds& ends) {
   leave(copies, ends, entered, passage);
   passage.expired = packet.expires_before(ends.far_stage) || (packet.is_unwanted && ends.far_stage >= 2);
   passage.is_near_a_leave =
-      packet.group != 0 && ends.far_stage >= 2 && troubles_.is_near_a_leave(packet.group, entered);
+      packet.group != 0 && (ends.far_stage >= 2 || !passage.delay) && troubles_.is_near_a_leave(packet.group, entered);
   passage.short_lived = packet.sent.ttl < ample_ttl;
   passage.bypassed = packet.bypasses(ends.far_stage) ||
                      ((packet.tunnelled_past >> ends.far_stage & 1) != 0 &&
@@ -259,9 +259,10 @@ void RouteTruth::file(std::span<const Packet> copies, const SegmentEnds& ends) {
     passage.halvings_survived = or_throw(selection_->halvings_survived(route_, packet));
   passage.watch_only = packet.keep_at(ends.near_stage) == Keep::for_watch;
   const bool is_distinct = !packet.identical || troubles_.leave_twins_apart(entered, packet.twin_gap);
-  passage.measurable = is_distinct && !passage.borderline && !passage.bypassed &&
-                       (passage.delivered || !(passage.short_lived || passage.is_near_a_leave)) &&
-                       troubles_.leave_measurable(packet.sent.flow, entered, ends, passage.delay && !packet.identical);
+  passage.measurable =
+      is_distinct && !passage.borderline && !passage.bypassed &&
+      (passage.delivered || !(passage.short_lived || (passage.is_near_a_leave && ends.far_stage >= 2))) &&
+      troubles_.leave_measurable(packet.sent.flow, entered, ends, passage.delay && !packet.identical);
   doubt_its_way(packet, ends, entered, passage);
   if (passage.measurable && !passage.delivered)
     passage.measurable = !troubles_.may_be_in_a_tunnel(packet, entered, ends);
