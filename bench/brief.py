@@ -22,12 +22,15 @@ from pathlib import Path
 PROMISED_SECONDS = 10
 TICKS_PER_SECOND = 100
 FIGURES = [
+    (r".*, seed (\d+), \d+ s on", "seed {}"),
     (r"(\d+) records/s;.* up to (\S+) s late", "{}/s, fed {} s late"),
     (r"wrong answers: (.*)", "wrong {}"),
     (r"with healthy taps: (\d+) of (\d+) losses found; (\d+) of", "losses {}/{}, {} paths short"),
     (r"time to final: p50 (\S+) s, p99 (\S+) s, max (\S+) s", "p50 {}, p99 {}, max {} s"),
     (r"(collectors|etcd|probes): \S+ cores in all, (\S+) steady, largest process (\d+)", "{} {} cores, {} MiB"),
-    (r"cores for emulation.*generators (\S+), relay (\S+), readers (\S+)", "rig {}+{}+{}"),
+    (r"cores for emulation.*generators (\S+), relay (\S+), readers ([\d.]+)", "rig {}+{}+{}"),
+    (r"CPU seconds to make a million records, .*: (\S+)", "made with {} cores a million"),
+    (r"(\d+) players had (\d+) recorded records, kept (\d+)", "{0} players kept {2} of {1}"),
     (r"stored bytes per record, for one copy: (\S+)", "stored {} B"),
     (r"wire bytes per record: (\S+)", "wire {} B"),
 ]

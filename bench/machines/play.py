@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Plays one machine's part in a case of cases.toml. Run it as root on every machine of the rig, with the same start.
 
-The machines agree by the clock alone. After a power loss, run the same command again: it carries on from the present.
+The machines agree by the clock alone, but collectors stay until the reader has compared their rows with the truth.
+After a power loss, run the same command again: it carries on from the present.
 """
 
 import argparse
@@ -22,11 +23,12 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
-from rig import API_PORT, ETCD_PORT, REPORT_PORT, RESTARTS, Case, Fault, Feeder, Rig
+from rig import API_PORT, CHECKING_PORT, ETCD_PORT, REPORT_PORT, RESTARTS, Case, Fault, Feeder, Rig
 
 HERE = Path(__file__).parent
 LEAD_S = 15  # For the cluster to form.
 SETTLE_S = 15
+LONGEST_CHECK_S = 3600
 USUAL_MIB = 1024  # The budget of a collector that is given none.
 RECORDED_COLLECTORS = 3
 UNREPORTED_S = 1  # What a killed probe has captured but not yet delivered.
@@ -196,6 +198,9 @@ class Collector(Machine):
         self.wait_until(self.case.duration + SETTLE_S)
         self.report_usage("--process=collector", f"--most-mib={self.options.most_mib}")
         time.sleep(max(0.0, self.end - time.time()))
+        with suppress(OSError), socket.create_connection((self.rig.reader, CHECKING_PORT), 10) as checking:
+            checking.settimeout(LONGEST_CHECK_S)
+            checking.recv(1)  # Nothing is sent. It returns when the port closes.
         for process in self.processes:
             if process.poll() is not None:
                 print(f"{process.args!r} ended by itself, with status {process.returncode}")
@@ -211,6 +216,7 @@ class Sites(Machine):
         binary = self.options.next if is_upgraded else self.options.sojourn
         feed = [binary, "emulate", "feed", *self.load, f"--start={self.options.start}"]
         feed += [f"--secrets={self.rig.secrets}", *self.rig.collector_options()]
+        feed += recording_options(self.options, self.case)
         self.feeds = [
             self.spawn(f"feed-{part}", [*feed, f"--part={part}", f"--parts={parts}", f"--dir={self.data / str(part)}"])
             for part, parts in self.feeder().parts
@@ -237,7 +243,9 @@ class Sites(Machine):
 class Readers(Machine):
     def begin(self, past: list[Fault]) -> None:
         start, record = f"--start={self.options.start}", f"--out={self.data / 'record'}"
-        check = ["emulate", "check", *self.load, start, *shlex.split(self.options.check)]
+        self.stack.enter_context(socket.create_server((self.options.host, CHECKING_PORT)))
+        check = ["emulate", "check", *self.load, start, f"--patience={self.options.linger}"]
+        check += shlex.split(self.options.check)
         for fault in self.case.faults:
             if fault.do == "kill_probe":
                 check += [f"--dead={fault.on}", f"--dead-from={fault.at - UNREPORTED_S}"]
@@ -274,11 +282,19 @@ class Readers(Machine):
                 command += [f"--apart={site}" for site in apart]
                 command += [f"--spoke={site}" for site, hubs in self.hubs_of.items() if apart.intersection(hubs)]
         has_failed = self.spawn("history", command).wait() != 0
-        await_all([self.check], self.end)
+        await_all([self.check], self.end + LONGEST_CHECK_S)
         if has_failed:
             shutil.copytree(self.data / "record", self.out / "record")
         print(f"the check against the truth: status {self.check.poll()} at +{time.time() - start:.0f}")
         self.has_failed |= has_failed or self.check.poll() != 0
+
+
+def recording_options(options: argparse.Namespace, case: Case) -> list[str]:
+    """A probe that the case strikes needs a process of its own, and players know only this release's level."""
+    if not options.recorded or case.upgraded:
+        return []
+    struck = {fault.on for fault in case.faults if fault.do in PROBE_SIGNALS and "-" in fault.on}
+    return [f"--recorded={options.recorded}", *(f"--real={probe}" for probe in sorted(struck))]
 
 
 def await_all(processes: list[Process], deadline: float) -> None:
@@ -313,6 +329,21 @@ def issue_secrets(options: argparse.Namespace, rig: Rig) -> None:
     certs = [options.sojourn, "certs", f"--config={network}", f"--secrets={rig.secrets}"]
     subprocess.run([*certs, *rig.collector_options(), *rig.etcd_options("--etcd")], check=True)
     (rig.secrets / "token").write_text(secrets.token_hex(24))
+    if options.recorded:  # Recorded reports suit only the hash secret that they were made with.
+        options.recorded.mkdir(parents=True, exist_ok=True)
+        kept, own = options.recorded / "hash.secret", rig.secrets / "hash.secret"
+        shutil.copy(*((kept, own) if kept.exists() else (own, kept)))
+
+
+def record_reports(options: argparse.Namespace, rig: Rig) -> None:
+    case = Case.read(options.case)
+    record = [options.sojourn, "emulate", "record", *shlex.split(options.load), f"--duration={case.duration}"]
+    recording = recording_options(options, case)
+    for feeder in rig.feeders if recording else ():
+        for part, parts in feeder.parts if options.host in (None, feeder.host) else ():
+            share = [f"--part={part}", f"--parts={parts}", f"--secrets={rig.secrets}"]
+            if subprocess.run([*record, *recording, *share]).returncode != 0:
+                sys.exit(1)
 
 
 def play(options: argparse.Namespace, rig: Rig) -> None:
@@ -333,14 +364,19 @@ def main() -> None:
     parser.add_argument("--sojourn", default="build/bin/sojourn")
     parser.add_argument("--next", help="the binary of a release with the next level, for an upgrade")
     parser.add_argument("--load", default="", help="options of `sojourn emulate`, such as '--scenario growth'")
+    parser.add_argument("--recorded", type=Path, help="most probes play recorded reports, which this folder keeps")
     commands = parser.add_subparsers(required=True)
     commands.add_parser("secrets", help="issue the rig's secrets, beside its file").set_defaults(run=issue_secrets)
+    record = commands.add_parser("record", help="record the reports that a case needs, before it is played")
+    record.set_defaults(run=record_reports)
+    record.add_argument("case")
+    record.add_argument("--host", help="only this machine's, as the rig file names it")
     case = commands.add_parser("case", help="play a case")
     case.set_defaults(run=play)
     case.add_argument("case")
     case.add_argument("--host", required=True, help="this machine, as the rig file names it")
     case.add_argument("--start", type=int, required=True, help=f"a Unix second, at least {LEAD_S} s ahead")
-    case.add_argument("--linger", type=int, default=90, help="seconds after the traffic, for checking the rows")
+    case.add_argument("--linger", type=int, default=90, help="seconds after the traffic, for rows to turn final")
     case.add_argument("--check", default="--flow-seconds=2", help="options of `sojourn emulate check`")
     case.add_argument("--every-row", action="store_true", help="record all segments and classes, for a light load")
     case.add_argument("--most-mib", type=int, default=USUAL_MIB, help="the memory that a collector may take")

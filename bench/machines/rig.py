@@ -6,6 +6,7 @@ from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 REPORT_PORT, ETCD_PORT, API_PORT = 7441, 2379, 8441
+CHECKING_PORT = 7450  # The reader keeps it open until it has compared all rows with the truth.
 ZONES = ("z1", "z2", "z3")  # Collectors lie in these in turn.
 ENDED_BY = {"kill": "start", "lose": "start", "pause": "resume", "cut": "heal"}
 RESTARTS = ("upgrade", "go_back")

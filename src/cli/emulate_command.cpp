@@ -54,22 +54,39 @@ void add_network(CLI::App& parent) {
   command->callback([run] { fmt::print("{}", or_throw(run->emulation()->network())->text); });
 }
 
+/// Returns --recorded.
+CLI::Option* add_part_options(CLI::App& command, Run& run, demo::FeedSettings& settings) {
+  command.add_option("--part", settings.part, "This machine's number, from 0");
+  command.add_option("--parts", settings.parts, "How many machines share the sites")->check(CLI::Range(1, 255));
+  command.add_option("--secrets", settings.secrets, "The deployment's folder of certificates and keys")->required();
+  command.parse_complete_callback([&] {
+    if (settings.part >= settings.parts) throw std::runtime_error("--part must be below --parts");
+    settings.recording.scenario = run.load.scenario;
+    settings.recording.seed = run.seed;
+  });
+  return add_recording_options(command, settings.recording);
+}
+
+void add_record(CLI::App& parent) {
+  const auto run = std::make_shared<Run>(Run{{.scenario = "reference"}});
+  const auto settings = std::make_shared<demo::FeedSettings>();
+  CLI::App* command = parent.add_subcommand("record", "Record some sites' reports, for `feed --recorded` to play");
+  add_load_options(*command, run->load, run->seed);
+  add_part_options(*command, *run, *settings)->required();
+  command->callback([run, settings] { or_throw(demo::run_record(*run->emulation(), *settings)); });
+}
+
 void add_feed(CLI::App& parent) {
   const auto run = std::make_shared<Run>();
   const auto settings = std::make_shared<demo::FeedSettings>();
   CLI::App* command =
       parent.add_subcommand("feed", "Run and feed some sites' probes, for a cluster that runs elsewhere");
   add_run_options(*command, *run, "reference")->required();
-  command->add_option("--part", settings->part, "This machine's number, from 0");
-  command->add_option("--parts", settings->parts, "How many machines share the sites")->check(CLI::Range(1, 255));
+  add_part_options(*command, *run, *settings);
   command->add_option("--dir", settings->folder, "The folder for the probes' data and logs")->required();
-  command->add_option("--secrets", settings->secrets, "The deployment's folder of certificates and keys")->required();
   command->add_option("--collector", settings->collectors, "NAME=HOST:PORT (repeat for each)")->required();
   command->add_flag("--every-frame", run->load.every_frame, "Also send probes the packets that they will not keep");
-  command->callback([run, settings] {
-    if (settings->part >= settings->parts) throw std::runtime_error("--part must be below --parts");
-    or_throw(demo::run_feed(run->emulation(), *settings));
-  });
+  command->callback([run, settings] { or_throw(demo::run_feed(run->emulation(), *settings)); });
 }
 
 void add_check(CLI::App& parent) {
@@ -115,7 +132,7 @@ void add_check(CLI::App& parent) {
 void add_emulate_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("emulate", "Write an emulated network's captures, or play it across machines");
   command->require_subcommand(1);
-  for (const auto add : {add_captures, add_network, add_feed, add_check}) add(*command);
+  for (const auto add : {add_captures, add_network, add_record, add_feed, add_check}) add(*command);
 }
 
 }  // namespace sojourn::cli

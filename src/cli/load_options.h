@@ -5,6 +5,7 @@
 
 #include "config/network.h"
 #include "demo/load.h"
+#include "demo/players/recordings.h"
 
 namespace sojourn::cli {
 
@@ -20,6 +21,15 @@ inline void add_load_options(CLI::App& command, demo::Load& load, uint64_t& seed
   command.add_option("--sites", load.sites, "How many sites")->check(CLI::Range(size_t{2}, config::most_sites));
   command.add_option("--fraction", load.fraction, "Scales each site's traffic")->check(CLI::Range(1e-4, 100.0));
   command.add_option("--one-in", load.one_in, "The sampling rate, or auto")->transform(rate_or_auto());
+}
+
+/// For the commands that start probes. Returns --recorded.
+inline CLI::Option* add_recording_options(CLI::App& command, demo::RecordingSettings& recording) {
+  CLI::Option* recorded =
+      command.add_option("--recorded", recording.folder, "Most probes play recorded reports, which this folder keeps");
+  command.add_option("--real", recording.real, "These probes are real ones even so (a pattern; repeat for each)")
+      ->needs(recorded);
+  return recorded;
 }
 
 /// For the commands that start a cluster of their own.

@@ -1,2 +1,2 @@
 sojourn_module(demo USES analyze emulator launch
-               CUTS load)
+               CUTS load players real_time)

@@ -7,6 +7,7 @@
 #include "demo/parallel.h"
 #include "demo/real_time.h"
 #include "emulator/check/checker.h"
+#include "results/row_text.h"
 
 namespace sojourn::demo {
 namespace {
@@ -23,8 +24,15 @@ constexpr Nanos retry_pause = 500ms;
 /// A cluster that gives no answer for this long is given up on, and the routes that are left count as missing.
 constexpr Nanos read_patience = 15s;
 constexpr double packets_per_reading = 20'000;
+constexpr Second seconds_per_look = 60;
 /// Reading waits on round trips more than on the processor, so the number of cores does not matter.
 constexpr size_t reading_threads = 24;
+
+std::string describe_row(const Row& row) {
+  std::string text;
+  results::append_json(text, row);
+  return text;
+}
 
 /// Reads one route's rows, a few seconds at a time.
 class RouteAudit {
@@ -53,6 +61,34 @@ class RouteAudit {
     return checker_.finish();
   }
 
+  /// Reads path rows without working out the truth, which takes far longer. True if they are all final, and no second
+  /// of the traffic lacks a segment. It goes on from where it last stopped.
+  bool is_plainly_final() {
+    unread_ = {};
+    for (const Second end = seconds_of(emulation_).end; final_until_ < end;) {
+      const Second until = std::min(final_until_ + seconds_per_look, end);
+      const std::vector<Row> rows = read("/api/v1/paths", final_until_, until, 0ns);
+      const auto open = std::ranges::find_if(rows, [](const Row& row) { return row.state != results::State::final; });
+      if (open != rows.end()) unread_.report(Fault::not_final, describe_row(*open));
+      if (gave_up()) return false;
+      for (const Row& row : rows) final_seconds_[row.segment].insert(row.time);
+      final_until_ = until;
+    }
+    const Second traffic_end =
+        emulation_.start() + std::chrono::ceil<std::chrono::seconds>(emulation_.traffic_end()) / 1s;
+    return std::ranges::all_of(emulator::segments_of(route_), [&](const emulator::SegmentEnds& ends) {
+      const std::set<Second>& seconds = final_seconds_[ends.segment];
+      // A route need not use the hubs that its ends list.
+      return (seconds.empty() && emulator::is_step(ends.segment)) ||
+             std::distance(seconds.lower_bound(emulation_.start()), seconds.lower_bound(traffic_end)) ==
+                 traffic_end - emulation_.start();
+    });
+  }
+
+  void start_over() { final_until_ = seconds_of(emulation_).begin; }
+
+  /// Of a reading that gave up.
+  [[nodiscard]] const std::string& hindrance() const { return unread_.examples.front(); }
   [[nodiscard]] bool gave_up() const { return !unread_.faults.empty(); }
 
  private:
@@ -81,6 +117,8 @@ class RouteAudit {
   emulator::RouteChecker checker_;
   Second flows_from_;
   Score unread_;
+  Second final_until_ = seconds_of(emulation_).begin;
+  std::map<results::Segment, std::set<Second>> final_seconds_;
 };
 
 /// The busiest come first, so that the threads finish together.
@@ -98,13 +136,21 @@ Result<> await_final_rows(const Emulation& emulation, const Apis& apis, Nanos pa
   std::atomic<bool> all_final = true;
   std::string example;
   for_each_route(emulation, [&](size_t route) {
-    for (; all_final; std::this_thread::sleep_for(retry_pause)) {
-      RouteAudit reading(emulation, route, apis, seconds_of(emulation).end, mishaps);
-      const Score score = reading.run(nullptr, 0ns);
-      const bool is_final = !reading.gave_up() && !score.faults.contains(Fault::not_final);
-      if (is_final && !score.faults.contains(Fault::missing_row) && !score.faults.contains(Fault::short_count)) return;
+    RouteAudit look(emulation, route, apis, seconds_of(emulation).end, mishaps);
+    for (; all_final && !look.is_plainly_final(); std::this_thread::sleep_for(retry_pause)) {
+      std::string hindrance = look.gave_up() ? look.hindrance() : "";
+      if (hindrance.empty()) {
+        // A second has no rows. Only the truth can tell whether the route was quiet then, or its reports are late.
+        RouteAudit reading(emulation, route, apis, seconds_of(emulation).end, mishaps);
+        const Score score = reading.run(nullptr, 0ns);
+        if (reading.gave_up() || score.faults.contains(Fault::not_final)) hindrance = score.examples.front();
+        if (hindrance.empty() && !score.faults.contains(Fault::missing_row) &&
+            !score.faults.contains(Fault::short_count))
+          return;
+        look.start_over();
+      }
       if (wall_now() < deadline && !abandoned()) continue;
-      if (!is_final && all_final.exchange(false)) example = score.examples.front();
+      if (!hindrance.empty() && all_final.exchange(false)) example = hindrance;
       return;
     }
   });

@@ -40,6 +40,7 @@ class Costs {
     if (moments_.empty()) {
       for (RoleUsage* role : {&collectors_, &etcd_, &probes_}) role->restart_cpu();
       bytes_before_ = wire_bytes();
+      players_cpu_before_ = players_cpu_;
     }
     if (!moments_.empty() && time >= emulation_.traffic_end()) return;
     moments_.push_back({time, {probes_.cpu(), etcd_.cpu(), collectors_.cpu()}, collectors_.resident_bytes()});
@@ -50,13 +51,17 @@ class Costs {
     etcd_.sample(run_.cluster().etcd());
     probes_.sample(run_.cluster().probes());
     relay_cpu_ = run_.relay().cpu();
+    players_cpu_ = Players::cpu();
     sampled_at_ = time_into(emulation_);
   }
 
   [[nodiscard]] std::string describe_roles(const FeedFigures& feed, const ReadFigures& reads) const {
-    std::string text =
-        fmt::format("cores for emulation, not part of Sojourn: generators {:.2f}, relay {:.2f}, readers {:.2f}\n",
-                    cores(feed.cpu), cores(relay_cpu_), cores(reads.cpu));
+    const Nanos players_cpu = players_cpu_ - players_cpu_before_;
+    std::string text = fmt::format(
+        "cores for emulation, not part of Sojourn: generators {:.2f}, relay {:.2f}, readers {:.2f}, players {:.2f}\n",
+        cores(feed.cpu), cores(relay_cpu_), cores(reads.cpu), cores(players_cpu));
+    text += fmt::format("CPU seconds to make a million records, in generators, probes and players: {:.2f}\n",
+                        1e6 * per(in_seconds(feed.cpu + probes_.cpu() + players_cpu), feed.records));
     text += fmt::format(
         "in all: CPU time of the first {:.0f} s over the seconds of traffic; steady: its second half alone\n",
         in_seconds(sampled_at_));
@@ -117,6 +122,8 @@ class Costs {
   RoleUsage etcd_;
   RoleUsage probes_;
   Nanos relay_cpu_{};
+  Nanos players_cpu_{};
+  Nanos players_cpu_before_{};
   Nanos sampled_at_{};
   uint64_t bytes_before_ = 0;
   std::vector<Moment> moments_;  ///< While the traffic ran.
@@ -188,6 +195,11 @@ Result<> run_bench(const RunSettings& settings) {
   Costs costs(emulation, run);
   Result<FeedFigures> feed = run.play([&] { costs.step(); });
   SOJOURN_TRY(feed);
+  const PlayFigures played = run.played();
+  if (!played.problems.empty()) return fail("a player stopped: {}", played.problems.front());
+  feed->frames += played.frames;
+  feed->records += played.records;
+  feed->worst_lag = std::max(feed->worst_lag, played.worst_lag);
   // Waiting for the final rows reads them all, which is no part of the load. Costs stop when the followers fall idle.
   const Nanos deadline = wall_now() + catch_up_patience;
   for (; readers.idle_for() < idle_enough && wall_now() < deadline && !abandoned(); std::this_thread::sleep_for(100ms))
@@ -197,7 +209,8 @@ Result<> run_bench(const RunSettings& settings) {
   const std::string links = costs.describe_links(feed->records);
   const Result<> settled = await_final_rows(emulation, apis, idle_patience);
   const ReadFigures reads = readers.stop();
-  const std::string figures = describe_load(settings, emulation, *feed) + describe_reads(emulation, reads) +
+  const std::string figures = describe_load(settings, emulation, *feed) +
+                              (played.players > 0 ? played.describe() : "") + describe_reads(emulation, reads) +
                               costs.describe_roles(*feed, reads) + describe_storage(apis, feed->records) + links +
                               describe_time_to_final(emulation, reads);
   if (!settled) {
@@ -205,9 +218,12 @@ Result<> run_bench(const RunSettings& settings) {
     fmt::print("{}", figures);
     return fail("nothing was checked: {}; the logs are in {}", settled.error().message, run.folder().string());
   }
+  const Nanos audit_began = wall_now();
+  const Nanos cpu_before_audit = cpu_of_process();
   const emulator::Score score = audit(emulation, apis, record, settings.flow_seconds);
   if (abandoned()) return fail("interrupted");
-  fmt::print("{}{}", score.summary(), figures);
+  fmt::print("{}the check took {:.1f} s, and {:.1f} CPU seconds outside the cluster\n{}", score.summary(),
+             in_seconds(wall_now() - audit_began), in_seconds(cpu_of_process() - cpu_before_audit), figures);
   const Result<> outcome = score.outcome();
   if (outcome) return {};
   run.keep_folder();

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "demo/players/recordings.h"
 #include "emulator/scenario.h"
 
 namespace sojourn::demo {
@@ -13,6 +14,7 @@ struct RunSettings {
   std::filesystem::path folder;  ///< Empty: a temporary one.
   size_t readers = 50;
   int64_t flow_seconds = 60;  ///< Flow rows are checked for this much of the end of the run.
+  RecordingSettings recording;
 };
 
 /// Prints to standard output. Fails if any answer was wrong.

@@ -1,6 +1,7 @@
 #include "demo/feeder.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "demo/real_time.h"
 #include "demo/tap_pipe.h"
@@ -19,23 +20,6 @@ constexpr Nanos full_pipe_pause = 2ms;
 
 /// One thread cannot make more kept packets a second than this for all of a site's taps.
 constexpr double most_packets_per_thread = 250'000;
-
-/// The taps that each thread feeds: a site's, or a single one of a busy site's.
-std::vector<std::vector<size_t>> share_out(const Emulation& emulation, const std::map<size_t, int>& pipes) {
-  std::map<size_t, std::vector<size_t>> taps_by_site;
-  for (const auto& [tap, descriptor] : pipes) taps_by_site[emulation.taps()[tap].site].push_back(tap);
-  std::vector<std::vector<size_t>> shares;
-  for (const auto& [site, taps] : taps_by_site) {
-    double packets = 0;
-    for (const size_t route : emulation.sites()[site].routes) packets += emulation.routes()[route].packets_per_second;
-    if (packets * emulation.scenario().kept_share() <= most_packets_per_thread) {
-      shares.push_back(taps);
-    } else {
-      for (const size_t tap : taps) shares.push_back({tap});
-    }
-  }
-  return shares;
-}
 
 /// Returns the number of frames.
 uint64_t play(const Emulation& emulation, emulator::SiteFeed& feed, std::map<size_t, TapPipe>& pipes,
@@ -67,9 +51,26 @@ uint64_t play(const Emulation& emulation, emulator::SiteFeed& feed, std::map<siz
 
 }  // namespace
 
+std::vector<std::vector<size_t>> share_out_taps(const Emulation& emulation, const std::vector<size_t>& all) {
+  std::map<size_t, std::vector<size_t>> taps_by_site;
+  for (const size_t tap : all) taps_by_site[emulation.taps()[tap].site].push_back(tap);
+  std::vector<std::vector<size_t>> shares;
+  for (const auto& [site, taps] : taps_by_site) {
+    double packets = 0;
+    for (const size_t route : emulation.sites()[site].routes) packets += emulation.routes()[route].packets_per_second;
+    if (packets * emulation.scenario().kept_share() <= most_packets_per_thread) {
+      shares.push_back(taps);
+    } else {
+      for (const size_t tap : taps) shares.push_back({tap});
+    }
+  }
+  return shares;
+}
+
 Feeder::Feeder(const emulator::EmulationPtr& emulation, const config::NetworkPtr& network,
                const packet::HashSecret& secret, const std::map<size_t, int>& pipes) {
-  const std::vector<std::vector<size_t>> shares = share_out(*emulation, pipes);
+  const auto fed = std::views::keys(pipes);
+  const std::vector<std::vector<size_t>> shares = share_out_taps(*emulation, {fed.begin(), fed.end()});
   threads_playing_ = shares.size();
   for (const std::vector<size_t>& taps : shares) {
     threads_.emplace_back([=, this](const std::stop_token& stop) {

@@ -18,6 +18,10 @@ struct FeedFigures {
   std::vector<std::string> abandoned;  ///< Probes that died or fell too far behind, each with the cause.
 };
 
+/// The taps whose frames each thread makes: a site's, or a single one of a busy site's.
+[[nodiscard]] std::vector<std::vector<size_t>> share_out_taps(const emulator::Emulation& emulation,
+                                                              const std::vector<size_t>& all);
+
 /// Runs a thread for each site, or for each tap of a very busy one. A stalled probe's frames wait in memory, up to a
 /// limit at which its pipe is closed. Neither delays any other probe.
 class Feeder {

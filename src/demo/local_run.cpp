@@ -14,6 +14,7 @@
 #include "demo/clock_files.h"
 #include "demo/real_time.h"
 #include "io/secrets.h"
+#include "launch/layout.h"
 
 namespace sojourn::demo {
 namespace {
@@ -68,6 +69,8 @@ Result<std::unique_ptr<LocalRun>> LocalRun::start(const RunSettings& settings) {
     if (rule.collector < 1 || rule.collector > collectors)
       return fail("there is no collector {} to kill", rule.collector);
   }
+  const Result<ProbeKinds> kinds = choose_players(**emulation, settings.recording);
+  SOJOURN_TRY(kinds);
   raise_file_limit();
   std::string home =
       folder.empty() ? std::filesystem::temp_directory_path() / "sojourn-XXXXXX" : std::filesystem::absolute(folder);
@@ -76,13 +79,14 @@ Result<std::unique_ptr<LocalRun>> LocalRun::start(const RunSettings& settings) {
   std::unique_ptr<LocalRun> run(new LocalRun());
   run->emulation_ = *emulation;
   run->folder_ = home;
+  run->log_ = spdlog::default_logger();
   run->killed_.resize(collectors);
-  SOJOURN_TRY(run->launch());
+  SOJOURN_TRY(run->launch(settings.recording, *kinds));
   run->temporary_ = folder.empty();
   return run;
 }
 
-Result<> LocalRun::launch() {
+Result<> LocalRun::launch(const RecordingSettings& recording, const ProbeKinds& kinds) {
   const auto network = emulation_->network(folder_);
   SOJOURN_TRY(network);
   std::filesystem::create_directories(folder_);
@@ -99,40 +103,68 @@ Result<> LocalRun::launch() {
                                              {"--memory-gib", fmt::to_string(size.memory_gib)});
   SOJOURN_TRY(cluster);
   cluster_ = std::move(*cluster);
+  if (!kinds.played.empty()) SOJOURN_TRY(share_hash_secret(recording, cluster_->secrets()));
   const auto secret = io::load_hash_secret(cluster_->secrets());
   SOJOURN_TRY(secret);
+  std::optional<Recordings> recordings;
+  if (!kinds.played.empty()) {
+    auto found = Recordings::find(*emulation_, recording, *secret);
+    const auto outcome = found.and_then([&](const Recordings& own) { return own.complete(kinds.played); });
+    SOJOURN_TRY(outcome);
+    fmt::print("{}", *outcome);
+    recordings = std::move(*found);
+  }
 
   std::vector<Member> members;
   for (const launch::Process& collector : cluster_->collectors())
     members.push_back({collector.name, *parse_endpoint(collector.address)});
   std::map<size_t, int> pipes;
   relay_ = std::make_unique<Relay>(emulation_, members);
-  for (size_t tap = 0; tap < emulation_->taps().size(); ++tap) {
+  for (const size_t tap : kinds.real) {
     const Result<int> pipe = cluster_->start_probe(emulation_->taps()[tap].name, relay_->collectors_for(tap));
     SOJOURN_TRY(pipe);
     pipes[tap] = *pipe;
   }
-  SOJOURN_TRY(await_probes(apis(), pipes.size()));
+  if (recordings) SOJOURN_TRY(start_players(*recordings, kinds.played, *network));
+  SOJOURN_TRY(await_probes(apis(), emulation_->taps().size()));
   SOJOURN_TRY(cluster_->publish());
   emulation_->start_at((wall_now() - Emulation::capture_begin + 1200ms) / 1s);
   feeder_ = std::make_unique<Feeder>(emulation_, *network, *secret, pipes);
+  if (players_) players_->play(emulation_->start());
+  return {};
+}
+
+Result<> LocalRun::start_players(const Recordings& recordings, const std::vector<size_t>& taps,
+                                 const config::NetworkPtr& network) {
+  const launch::Layout layout{folder_};
+  auto players =
+      Players::start(*emulation_, recordings,
+                     {.taps = taps,
+                      .network = network,
+                      .secrets = cluster_->secrets(),
+                      .log = layout.log_of("players"),
+                      .data_folder = [&](size_t tap) { return layout.data_of("probe", emulation_->taps()[tap].name); },
+                      .collectors = [&](size_t tap) { return relay_->collectors_for(tap); }});
+  SOJOURN_TRY(players);
+  players_ = std::move(*players);
   return {};
 }
 
 LocalRun::~LocalRun() {
   feeder_.reset();
+  players_.reset();
   cluster_.reset();
   std::error_code ignored;
   if (temporary_) std::filesystem::remove_all(folder_, ignored);
 }
 
 Result<FeedFigures> LocalRun::play(const std::function<void()>& on_step) {
-  for (; !feeder_->done(); std::this_thread::sleep_for(step)) {
+  for (; !feeder_->done() || played().playing > 0; std::this_thread::sleep_for(step)) {
     const Nanos time = time_into(*emulation_);
     if (abandoned()) return fail("interrupted");
     if (time > emulation_->capture_end() + slow_probe_patience) break;
     if (interrupted() && time + 2 * step < emulation_->traffic_end()) {
-      spdlog::info("ending the traffic and waiting for its last rows; interrupt again to quit");
+      log_->info("ending the traffic and waiting for its last rows; interrupt again to quit");
       emulation_->end_traffic_by(time + 2 * step);
     }
     refresh_clock_files(*emulation_, folder_);
@@ -158,7 +190,7 @@ Result<> LocalRun::apply_faults(Nanos time) {
     std::vector<const launch::Process*> victims{&cluster_->collectors()[index]};
     if (index < cluster_->etcd().size()) victims.push_back(&cluster_->etcd()[index]);
     for (const launch::Process* victim : victims) {
-      spdlog::info("{} {}", dead ? "killing" : "restarting", victim->name);
+      log_->info("{} {}", dead ? "killing" : "restarting", victim->name);
       if (dead) kill(*victim->pid, SIGKILL);
       if (!dead) SOJOURN_TRY(cluster_->restart(victim->name));
     }

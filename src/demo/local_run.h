@@ -1,9 +1,12 @@
 // An emulation played live into a whole cluster on this machine, for `demo` and `bench`.
 #pragma once
 
+#include <spdlog/fwd.h>
+
 #include "demo/cluster_client.h"
 #include "demo/demo.h"
 #include "demo/feeder.h"
+#include "demo/players/players.h"
 #include "demo/relay.h"
 #include "launch/local_cluster.h"
 
@@ -27,18 +30,24 @@ class LocalRun {
   [[nodiscard]] const launch::LocalCluster& cluster() const { return *cluster_; }
   [[nodiscard]] const Relay& relay() const { return *relay_; }
   [[nodiscard]] Apis apis() const;
+  /// Empty if all probes are real.
+  [[nodiscard]] PlayFigures played() const { return players_ ? players_->figures() : PlayFigures(); }
 
  private:
   LocalRun() = default;
-  [[nodiscard]] Result<> launch();
+  [[nodiscard]] Result<> launch(const RecordingSettings& recording, const ProbeKinds& kinds);
+  [[nodiscard]] Result<> start_players(const Recordings& recordings, const std::vector<size_t>& taps,
+                                       const config::NetworkPtr& network);
   [[nodiscard]] Result<> apply_faults(Nanos time);
 
   std::shared_ptr<emulator::Emulation> emulation_;
   std::filesystem::path folder_;
   bool temporary_ = false;
+  std::shared_ptr<spdlog::logger> log_;  // Players take over the default one.
   std::unique_ptr<launch::LocalCluster> cluster_;
   std::unique_ptr<Relay> relay_;
   std::unique_ptr<Feeder> feeder_;
+  std::unique_ptr<Players> players_;
   std::vector<bool> killed_;
 };
 

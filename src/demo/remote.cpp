@@ -12,7 +12,9 @@
 #include "demo/feeder.h"
 #include "demo/latency.h"
 #include "demo/local_run.h"
+#include "demo/players/players.h"
 #include "demo/real_time.h"
+#include "demo/usage.h"
 #include "io/secrets.h"
 #include "launch/child.h"
 #include "launch/layout.h"
@@ -31,7 +33,37 @@ std::vector<std::string> probe_command(const std::string& name, const FeedSettin
   return command;
 }
 
+Result<std::unique_ptr<Players>> start_remote_players(const emulator::Emulation& emulation,
+                                                      const FeedSettings& settings, const packet::HashSecret& secret,
+                                                      PlayersSettings players) {
+  if (players.taps.empty()) return nullptr;
+  std::vector<Member> collectors;
+  for (const std::string& text : settings.collectors) {
+    Result<Member> member = parse_member(text);
+    SOJOURN_TRY(member);
+    collectors.push_back(std::move(*member));
+  }
+  players.secrets = settings.secrets;
+  players.log = settings.folder / "players.log";
+  players.data_folder = [&](size_t tap) { return settings.folder / emulation.taps()[tap].name; };
+  players.collectors = [&](size_t) { return collectors; };
+  return Recordings::find(emulation, settings.recording, secret).and_then([&](const Recordings& recordings) {
+    return Players::start(emulation, recordings, players);
+  });
+}
+
 }  // namespace
+
+Result<> run_record(const emulator::Emulation& emulation, const FeedSettings& settings) {
+  const auto kinds = choose_players(emulation, settings.recording, settings.part, settings.parts);
+  SOJOURN_TRY(kinds);
+  const auto secret = io::load_hash_secret(settings.secrets);
+  SOJOURN_TRY(secret);
+  catch_signals(FirstSignal::abandons_run);
+  return Recordings::find(emulation, settings.recording, *secret)
+      .and_then([&](const Recordings& recordings) { return recordings.complete(kinds->played); })
+      .map([](const std::string& outcome) { fmt::print("{}", outcome); });
+}
 
 Result<> run_feed(const emulator::EmulationPtr& emulation, const FeedSettings& settings) {
   if (time_into(*emulation) > emulator::Emulation::capture_begin)
@@ -40,16 +72,22 @@ Result<> run_feed(const emulator::EmulationPtr& emulation, const FeedSettings& s
   SOJOURN_TRY(network);
   const auto secret = io::load_hash_secret(settings.secrets);
   SOJOURN_TRY(secret);
+  const auto kinds = choose_players(*emulation, settings.recording, settings.part, settings.parts);
+  SOJOURN_TRY(kinds);
   raise_file_limit();
   catch_signals(FirstSignal::abandons_run);
   std::filesystem::create_directories(settings.folder);
   std::ofstream(settings.folder / "emulated.toml") << (*network)->text;
 
+  const auto players = start_remote_players(*emulation, settings, *secret, {kinds->played, *network});
+  SOJOURN_TRY(players);
+  if (*players) (*players)->play(emulation->start());
+  const auto played = [&] { return *players ? (*players)->figures() : PlayFigures(); };
+
   std::map<std::string, launch::Child> probes;
   std::map<size_t, int> pipes;
-  for (size_t index = 0; index < emulation->taps().size(); ++index) {
+  for (const size_t index : kinds->real) {
     const emulator::Tap& tap = emulation->taps()[index];
-    if (tap.site % settings.parts != settings.part) continue;
     std::array<int, 2> ends{};
     if (pipe2(ends.data(), O_CLOEXEC) != 0)
       return fail("cannot make a pipe for {}: {}", tap.name, std::strerror(errno));
@@ -64,13 +102,17 @@ Result<> run_feed(const emulator::EmulationPtr& emulation, const FeedSettings& s
   const auto any_running = [&] {
     return std::ranges::any_of(probes, [](auto& probe) { return probe.second.running(); });
   };
-  for (; any_running(); std::this_thread::sleep_for(100ms)) {
+  for (; any_running() || played().unacknowledged > 0; std::this_thread::sleep_for(100ms)) {
     if (interrupted()) return fail("interrupted");
     refresh_clock_files(*emulation, settings.folder);
   }
   const FeedFigures feed = feeder.stop();
   fmt::print("{} frames, {} records; frames reached probes up to {:.3f} s late\n", feed.frames, feed.records,
              emulator::in_seconds(feed.worst_lag));
+  const PlayFigures figures = played();
+  if (figures.players > 0) fmt::print("{}", figures.describe());
+  fmt::print("generators and players took {:.1f} CPU seconds\n", emulator::in_seconds(cpu_of_process()));
+  if (!figures.problems.empty()) return fail("players stopped: {}", fmt::join(figures.problems, ", "));
   if (!feed.abandoned.empty()) return fail("no longer fed: {}", fmt::join(feed.abandoned, ", "));
   for (const auto& [name, probe] : probes) {
     if (!probe.succeeds()) return fail("{} failed; its log is in {}", name, settings.folder.string());

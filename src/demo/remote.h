@@ -4,6 +4,7 @@
 
 #include "base/transport.h"
 #include "demo/cluster_client.h"
+#include "demo/players/recordings.h"
 #include "emulator/emulation.h"
 
 namespace sojourn::demo {
@@ -15,9 +16,14 @@ struct FeedSettings {
   std::filesystem::path folder;  ///< For the probes' data and logs.
   std::filesystem::path secrets;
   std::vector<std::string> collectors;  ///< As NAME=HOST:PORT.
+  RecordingSettings recording;
 };
 
-/// Starts those sites' probes and feeds them. Returns when they have all exited, and fails if one of them did.
+/// Records the reports that those sites' players lack.
+[[nodiscard]] Result<> run_record(const emulator::Emulation& emulation, const FeedSettings& settings);
+
+/// Starts those sites' probes and feeds them, or plays their recorded reports. Returns when they have all exited, and
+/// fails if one of them did.
 [[nodiscard]] Result<> run_feed(const emulator::EmulationPtr& emulation, const FeedSettings& settings);
 
 struct CheckSettings {

@@ -19,6 +19,20 @@ Nanos cpu_of(pthread_t thread) {
   return pthread_getcpuclockid(thread, &clock) == 0 ? read_clock(clock) : 0ns;
 }
 
+Nanos cpu_of_process() { return read_clock(CLOCK_PROCESS_CPUTIME_ID); }
+
+Nanos cpu_of_threads_named(const std::set<std::string>& names) {
+  Nanos total{};
+  for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task")) {
+    std::string name;
+    int64_t nanos = 0;
+    std::ifstream(thread.path() / "comm") >> name;
+    if (names.contains(name)) std::ifstream(thread.path() / "schedstat") >> nanos;
+    total += Nanos(nanos);
+  }
+  return total;
+}
+
 void RoleUsage::sample(const std::vector<launch::Process>& processes) {
   resident_bytes_ = 0;
   for (const launch::Process& process : processes) {

@@ -4,12 +4,16 @@
 #include <pthread.h>
 
 #include <map>
+#include <set>
 
 #include "launch/local_cluster.h"
 
 namespace sojourn::demo {
 
 [[nodiscard]] Nanos cpu_of(pthread_t thread);
+[[nodiscard]] Nanos cpu_of_process();
+/// Of this process's threads that still run.
+[[nodiscard]] Nanos cpu_of_threads_named(const std::set<std::string>& names);
 
 /// Follows the processes of one role. One that has ended keeps its last reading.
 class RoleUsage {

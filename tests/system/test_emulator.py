@@ -83,6 +83,34 @@ def test_bench_checks_its_rows_with_a_collector_dead():
     assert re.search(r"after collector 1 was killed: p50", output)
 
 
+def test_players_carry_a_backbone_through_a_cut_and_their_reports_are_recorded_once(tmp_path):
+    load = ["--scenario=backbone", "--sites=12", "--fraction=0.004", "--collectors=3", "--duration=6", "--seed=3"]
+    load += ["--recorded", tmp_path / "recorded", "--real=north-h1", "--readers=2"]
+    output = sojourn("bench", *load, "--cut-sites=1", "--cut-at=1", "--cut-for=3").stdout
+    assert_right(output)
+    players, recorded = map(int, re.search(r"^(\d+) probes have recorded .* recording (\d+) ", output, re.M).groups())
+    assert recorded == players > 20 and f"{players} players had" in output
+
+    again = sojourn("emulate", "record", *load[:3], *load[4:9], "--secrets", tmp_path / "recorded").stdout
+    assert f"{players} probes have" in again and "recording 0 of them" in again
+
+
+def test_players_in_a_separate_process_need_their_own_runs_reports(start_cluster, tmp_path):
+    cluster = start_cluster(sojourn("emulate", "network", *SMALL).stdout)
+    load = [*SMALL, "--duration", 4]
+    recorded = ["--recorded", tmp_path / "recorded", "--secrets", cluster.dir / "secrets"]
+    assert "recording 4 of them" in sojourn("emulate", "record", *load, *recorded).stdout
+    run = [*load, "--start", int(time.time()) + 6]
+    feed = ["emulate", "feed", *run, *recorded, "--dir", tmp_path / "probes"]
+    feed += [f"--collector={collector['name']}={collector['address']}" for collector in cluster.collectors]
+    assert "has no recorded reports" in sojourn(*feed, "--seed=2", check=False).stderr
+
+    feeder = cluster.spawn([SOJOURN, *feed])
+    apis = [f"--api={collector['api']}" for collector in cluster.collectors]
+    assert_right(sojourn("emulate", "check", *run, *apis, "--readers", 2).stdout)
+    assert feeder.wait(60) == 0
+
+
 def test_separate_processes_feed_and_check_one_run(start_cluster, tmp_path):
     cluster = start_cluster(sojourn("emulate", "network", *SMALL).stdout)
     run = [*SMALL, "--duration", 4, "--seed", 5, "--start", int(time.time()) + 6]
