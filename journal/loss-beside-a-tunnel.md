@@ -17,7 +17,7 @@ A missing packet is not excused by the tunnel's frames if all of these hold. The
 
 - Over the window, the counts lack a packet for each missing packet of the flows that cross. Three deviations of the slots' edges are taken off, and so are the near taps' copies.
 - The tunnel has frames whenever anything comes, and no packet is seen to come under other addresses.
-- Its flow's samples just before and after it crossed. If nothing at all came in the slot when it was due, one side will do.
+- Its flow's samples just before and after it crossed, under a slot apart. If nothing at all came for a second after it was due, any one sample of its flow will do.
 
 The second was missing when the rule first landed: I had only asked for frames beside the flow's own samples, and the sweeps below passed. Two older mixes then had false loss.
 In 214001706 a tunnel that was 600 ms slower ended during an outage, and its last packets outlived that. In 221000270 a public NAT left the far count empty, which read as an outage. The condition changes no figure in the table.
@@ -34,18 +34,21 @@ Two sites send 2,000 packets a second in 300 flows, with half of the hosts in th
 | d6d16959 | 53, 46 | 49, 44 | 66, 67 | 82, 77 | 94, 91 |
 | By the frames alone | 0, 0 | 0, 0 | 0, 0 | 41, 37 | 78, 76 |
 | With the counts, and both sides always | 42, 11 | 37, 23 | 44, 31 | 53, 46 | 78, 76 |
-| With one side in an outage (kept) | 42, 11 | 37, 23 | 44, 31 | 68, 56 | 88, 86 |
+| With one side in an outage | 42, 11 | 37, 23 | 44, 31 | 68, 56 | 88, 86 |
+| With neighbours under a slot apart, and a second of silence (kept) | 36, 5 | 0, 0 | 18, 11 | 54, 47 | 83, 81 |
 
-At 1 in 16 most of these flows have no sample on both sides within the window. One side would find more, but a flow that moves into the tunnel looks like that, which was d6d16959's false loss.
+The line before the last gave false loss in mix 956502127, where all hosts join the tunnel for a while, 30 ms slower, as an outage ends. Both limits of the last line are those that [cover](cover.md) already has. I did not measure them apart.
+At 1 in 16 few of these flows have samples so close together. But a flow that moves into the tunnel for a while looks just like the rest, and that was d6d16959's false loss.
 
 ## Sweeps
 
-None had false loss, and each wrong mix has as many wrong rows without this rule.
+Each wrong mix has as many wrong rows without this rule, but for 956502127.
 
 | Mixes that nobody tuned to | Wrong rows |
 |---|---|
 | 300 with the lane's own tunnel, at up to 4,000 packets/s, out of `--first 956300000 --detours 1` | Untrue reasons in 956300482 and 956301090 |
+| 300 more, with only some hosts in it, out of `--first 956500000 --detours 1` | False loss in 956502127, which is mended, and in 956501399, which has a tunnel inside a tunnel. Packets counted twice in 956502205. |
 | 200 with a standby and any tunnel, out of `--first 956001000 --routes 1 --detours 1` | Untrue reasons in 956001377, 689 and 792, and in 956002015, 106 and 205. One packet counted twice in 956001646. One mix was refused. |
 | 200 at up to 400 packets/s, with a standby and an outside tunnel in the WAN from one of its sites, out of `--first 956100000` | Untrue reasons in 956106624 |
 
-The last two are the first sweeps of a tunnel on a circuit with two ends, which the network file rules out and only the older rules guard. They ran before the last line of the table above.
+The last two are the first sweeps of a tunnel on a circuit with two ends, which the network file rules out and only the older rules guard. They have no false loss. All four ran on earlier forms of this rule, which excused less.

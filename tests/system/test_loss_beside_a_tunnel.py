@@ -42,10 +42,11 @@ def test_the_scattered_loss_of_the_other_flows_is_found(tmp_path, slower):
     assert 0.9 * in_the_clear <= found["lost"] <= in_the_clear
 
 
-@pytest.mark.parametrize("seconds", [1, 2])
-def test_their_loss_in_a_short_outage_is_found(tmp_path, seconds):
+@pytest.mark.parametrize("seconds", [2, 3])
+def test_their_loss_in_a_short_outage_is_found_but_for_its_end(tmp_path, seconds):
+    """What was due in its last second and a slot may have outlasted it in a slower tunnel."""
     found = totals(analyze(half_in_a_tunnel(lambda n: 4 * RATE <= n < (4 + seconds) * RATE), tmp_path))
-    assert 0.7 * seconds * RATE / 2 <= found["lost"] <= seconds * RATE
+    assert (seconds - 1.3) * RATE / 2 <= found["lost"] <= seconds * RATE
 
 
 @pytest.mark.parametrize("one_in", [1, 16])

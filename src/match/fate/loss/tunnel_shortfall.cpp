@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "match/fate/loss/whose_tunnel.h"
+
 namespace sojourn::match {
 namespace {
 
@@ -85,7 +87,9 @@ bool TunnelShortfall::is_at_work_throughout() const {
 }
 
 bool TunnelShortfall::nothing_came_for(Time sent) const {
-  return came_[slot_holding(sent + ledger_.median_delay())] == 0;
+  const Time due = sent + ledger_.median_delay();
+  const SlotRange slots{slot_holding(due), slot_holding(due + longest_detour) + 1};
+  return slots.end <= window_.slots.end && came_.sum(slots) == 0;
 }
 
 bool TunnelShortfall::includes(const Packet& packet) {
@@ -94,7 +98,8 @@ bool TunnelShortfall::includes(const Packet& packet) {
   const Account& flow = ledger_.account_of(packet.group->flow);
   const auto [before, after] = flow.trail.matches_around(sent);
   if (nothing_came_for(sent)) return before || after;
-  if (!before || !after) return false;
+  // In a longer gap, the flow may have been in the tunnel for a while.
+  if (!before || !after || *after - *before >= slot_time) return false;
   const std::vector<Time>& missing = missing_[&flow];
   return std::ranges::upper_bound(missing, *after) - std::ranges::lower_bound(missing, *before) == 1;
 }

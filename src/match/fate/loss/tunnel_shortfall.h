@@ -20,7 +20,7 @@ class TunnelShortfall {
   TunnelShortfall(const Window& window, Ledger& ledger, const Series& frames);
 
   /// Whether the count has room for this missing packet's loss, and its flow crossed beside the tunnel. Its flow's
-  /// samples just before and after it must have crossed, unless nothing at all came when it was due.
+  /// samples just before and after it must have crossed, unless nothing came even by a slower tunnel.
   [[nodiscard]] bool includes(const Packet& packet);
 
  private:
