@@ -11,6 +11,7 @@ Each cause was found by printing one flow's bursts with `wan`'s ruling and the s
 |---|---|---|
 | 971000211 | A leg that may have passed a blind hub got the copies that a later leg made | They are no duplicates of it |
 | 971000051 | The source's tap missed two of a run of three, and the hub's three frames were one packet with copies | They are twins, if `wan` doubted the source or did not count the copies |
+| 956000017 | The same beside a blind source, where the runs made the hub's tap seem to double its frames | So they are beside a blind source, and three frames are too many for such a tap |
 | 971000176 | The same with no hub: a run 2 ms apart closed up in a queue. Only runs within 1 ms were known for runs. | So is a flow whose repeats come within 20 ms |
 | 971000204 | A leaky hub's lone frame of one of two carriers' copies was taken for a coming | It is a repeat of both steps, as for any other packet |
 | 971000162 | A doubling tap's two frames of a moved host's answer looked like a bridge | They are one passing |
@@ -41,4 +42,6 @@ Three of the 11 that went were mended by other changes of that hour. The four th
 
 ## Left
 
-A hub that turns packets round on one hand-off lists a datagram's fragments once. So a tear after it is `inconclusive`, though the capture shows where it was (mix 971000018). That needs a count for each hop limit from the probe.
+A hub that turns packets round on one hand-off lists a datagram's fragments once. So a tear after it is `inconclusive`, though the capture shows where it was (mixes 971000018 and 1091000003). That needs a count for each hop limit from the probe.
+
+In mix 1091000050 a packet that the hub drops is `identical_packets` there, since a doubling source with drops may have sent two. In 1091000065 such a tap's copy is timed for its packet, 1.3 µs outside the bound. That one was not traced.

@@ -15,7 +15,7 @@ A model tester found it, in a variation of [assayer-6](assayer-6.md) that its en
 
 **Second fix.** That rule asked for other flows that cross, so a path that was moved whole was still lost, and so was a flow's start on its new way. Blindness cannot excuse those by itself, since a hub that fails blinds its taps too. Any one of three signs now does: a tap saw the packet come, a tap saw it leave for another site, or its server's packets were moved in the last 12 s. All seven cases of `test_a_path_that_a_balancer_moves_whole_*` had false loss before.
 
-A first version did not heed a hand-off's silence, which an outage inside the hub also causes. But a tap declares its drops only with its next frame, so 150 packets were still lost beside a tap that later owned up.
+A first version did not heed a hand-off's silence, which an outage inside the hub also causes. But a dark tap is only silent, so 150 packets that left by one were still lost.
 
 **Cost.** While a hub's exit is blind or silent, an outage after its entrance is unknown on a path that has only one-way datagrams.
 

@@ -171,7 +171,7 @@ def a_whole_path_beside_blind_taps(taps, server, moved_from_s, declares_drops):
         world.carry(T0 + n * 20 * MS, ("a-h1", asked), *at_the_hub)
     for tap in taps.split():
         world.taps[tap].blind = lambda time: 5 * S < time - T0 < 11 * S
-        world.taps[tap].declares_drops = declares_drops
+        world.taps[tap].declares_drops = world.taps[tap].format.pcapng = declares_drops
     return world
 
 

@@ -8,8 +8,9 @@ import pytest
 from frames import ethernet, fragments, ip
 from players import analyze, final_rows, replay
 from random_ways import GROUP, counts_of
-from taps import MS, S, T0
+from taps import MS, S, T0, US
 from test_ways import counts, graph_of, send
+from translated import Translated
 
 PACKETS = 600
 # The taps, the hubs, and the way to b. With other receivers, the second way is c's.
@@ -105,3 +106,18 @@ def test_an_outage_after_a_failover_that_no_tap_saw_is_on_its_leg():
     dropped = send(graph, "a-red h-red h-green b-green, a-red h-red h-green c-green", "a-blue")
     rows, _ = graph.analyze()
     assert sum(counts(rows, name).get(("leg", "a-blue"), 0) for name in ("lost", "unknown", "repeats")) == dropped
+
+
+def test_the_rest_of_a_run_that_the_source_dropped_are_no_duplicates_of_a_leg(tmp_path):
+    world = Translated(1, {"a": "h1", "b": "h1", "c": "h1 h2"}, {"a": 'via = ["c"]'})
+    way = ["a-h1", "c-h1", "c-h2", "b-h1"]
+    for n in range(400):
+        packet = world.packet("a", "b", src_port=5000)
+        # The source's tap drops the other two of one run, and the last leg loses them.
+        for twin in range(3 if n == 200 else 1):
+            world.carry(T0 + n * 20 * MS + twin * 50 * US, *[(tap, packet) for tap in way[: 3 if twin else 4]])
+    source = world.taps["a-h1"]
+    source.blind = lambda time: 0 < time - T0 - 4 * S < MS
+    source.declares_drops = source.format.pcapng = True
+    world.chatter(T0 - S + 3 * MS, T0 + 12 * S)
+    assert not [(row["segment"], row["from"]) for row in analyze(world, tmp_path) if row["duplicates"]]

@@ -80,6 +80,10 @@ std::vector<GroupPair> Sieve::sift(SlotRange seen_in, const auto& takes) {
 
 bool Sieve::is_delivered_plainly(const Group& group, const Stops& stops) {
   if (stops.size() % 2 != 0) return false;
+  // A hub's copies may be the rest of a run, which left while the source's tap was blind.
+  if (stops.size() > 2 && stops[1]->copies > stops[0]->copies &&
+      itinerary_.ends_blind()[0].find(stops[0]->at() - copy_spacing, stops[0]->at() + copy_spacing) != nullptr)
+    return false;
   Time closes = INT64_MIN;
   for (size_t index = 0; index + 1 < stops.size(); ++index) {
     const Time from = stops[index]->at();

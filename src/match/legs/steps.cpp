@@ -151,14 +151,19 @@ class StepFollower {
     return std::ranges::any_of(burst.arrived, fits_better) ? nullptr : &best;
   }
 
-  /// Whether a hub's copies may be the rest of a run that the source's tap missed. `wan` then doubts that tap, or
-  /// neither times the packet nor counts its copies.
+  /// Whether a hub's copies may be the rest of a run that the source's tap missed. That tap was then blind, or
+  /// `wan` doubts it, or neither times the packet nor counts its copies.
   [[nodiscard]] bool may_be_a_thinned_run(const Burst& burst, const RuledSender& sender) const {
     const Packet& ruling = sender.ruling;
     const bool is_doubted = doubts_the_source(burst, ruling) || (ruling.fate == Fate::delivered && !sender.arrival &&
                                                                  burst.sent.size() == 1 && ruling.duplicates == 0);
-    const auto is_a_run = [&](const Visit& one) { return one.extra_copies > 0 && !twins_.makes_copies(one.node()); };
-    return is_doubted && std::ranges::any_of(burst.on_the_way, is_a_run);
+    const auto is_a_run = [&](const Visit& one) {
+      return one.extra_copies > 1 || (one.extra_copies > 0 && !twins_.makes_copies(one.node()));
+    };
+    const Time left = sender.sent.at();
+    return std::ranges::any_of(burst.on_the_way, is_a_run) &&
+           (is_doubted ||
+            itinerary_.ends_blind()[0].find(left - copy_spacing, left + copy_spacing, sender.sent.nodes) != nullptr);
   }
 
   /// Whether a probe's copies came too long after its visit's first sighting to be a mirror's.

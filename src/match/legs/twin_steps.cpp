@@ -141,9 +141,13 @@ bool TwinSteps::add_lone_transit(const Burst& twins, const Journey& side, std::s
     return other.front().role == Role::goes && route_.taps[coming.node()].site.contains(other.front().node());
   });
   if (coming.role != Role::comes || going == sides.end() || !is_lone(side) || !is_lone(*going) ||
-      !itinerary_.hubs_see_all() || going->front().hop_limit >= coming.hop_limit || makes_copies(coming.node()) ||
+      going->front().hop_limit >= coming.hop_limit || makes_copies(coming.node()) ||
       book_.later_fragments(coming) > 0 || twins.may_be_scattered ||
       std::abs(going->front().at() - coming.at()) > usual_longest_delay)
+    return false;
+  const NodeSet hub = route_.taps[coming.node()].site;
+  if ((itinerary_.leaky() & hub) != 0 ||
+      itinerary_.blindness().find(coming.at() - usual_longest_delay, coming.at() + usual_longest_delay, hub) != nullptr)
     return false;
   if (book_.is_own(coming)) book_.add_step(twins, coming, nullptr, &got_across);
   return true;
