@@ -135,12 +135,7 @@ void Axis::describe(batch::ClockEvidence& clock, const Progress& progress) {
 
 void Axis::allow_for_a_late_writer(batch::ClockEvidence& clock, const Progress& progress) const {
   const Nanos behind = offset_at(clock.start, progress).value_or(offset_to_machine(progress)).offset + progress.shift;
-  if (behind <= 0ns || behind > batch::writer_patience) return;
-  if (behind <= most_room) {
-    clock.axis_error += behind;
-  } else {
-    clock.axis_assumed = true;
-  }
+  if (behind > 0ns && behind <= most_room) clock.axis_error += behind;
 }
 
 batch::Concord Axis::update_concord() {

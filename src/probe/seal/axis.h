@@ -48,7 +48,8 @@ class Axis {
   [[nodiscard]] batch::Concord update_concord();
   void describe_source(batch::ClockEvidence& clock) const;
   /// For a stream with no anchor, whose frames are placed by when they were read. As far as its stamps lie behind that,
-  /// its clock may be slow, or its writer as late with every frame.
+  /// its clock may be slow, or its writer as late with every frame. Beyond what verdicts can wait for, only traffic
+  /// tells (match/fate/loss/clock_agreement.cpp).
   void allow_for_a_late_writer(batch::ClockEvidence& clock, const Progress& progress) const;
   /// By how much the collectors' time surely misses the anchor's, beyond what every probe allows for.
   [[nodiscard]] Nanos collectors_miss(const batch::Anchor& anchor, const Progress& progress) const;

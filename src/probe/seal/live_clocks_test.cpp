@@ -360,17 +360,6 @@ TEST(TwoTimes, AWriterThatIsLateFromItsFirstFrameLooksLikeASlowClock) {
   EXPECT_GE(late_writer.misplacement(), lag);
 }
 
-TEST(TwoTimes, OneThatMayBeTooLateToWaitForStatesNoBound) {
-  for (const Nanos lag : {0s, 4s}) {
-    Live live(CaptureKind::stream, no_source);
-    live.writer_lag = lag;
-    live.run(20s);
-    const batch::ClockEvidence clock = live.tap.records().back().header->clock;
-    EXPECT_EQ(clock.axis_assumed, lag > 0s);
-    EXPECT_LT(clock.axis_error, 100ms);
-  }
-}
-
 TEST(TwoTimes, SoWhenItCatchesUpThatIsAStepUnlessTheClockHasASource) {
   for (const bool has_source : {false, true}) {
     Live live(CaptureKind::stream, has_source ? declared_clock : no_source);

@@ -143,8 +143,8 @@ bool was_placed_anew(const Window& window) {
 }
 
 /// Whether one of the segment's probes takes its time from collectors that another one's source shows to be wrong.
-/// A probe that has just started may have heard no collector. Then traffic that arrives, and none in time, says as
-/// much. A source that disputes the collectors and one that confirms them cannot both be right, unless traffic bears
+/// Traffic that arrives, and none in time, says as much, or that its stream's writer is seconds late.
+/// A source that disputes the collectors and one that confirms them cannot both be right, unless traffic bears
 /// them out.
 bool axes_differ(const Window& window, bool is_witnessed) {
   bool borrows = false;
@@ -164,8 +164,8 @@ bool axes_differ(const Window& window, bool is_witnessed) {
                     batches.front().header->incarnation != batches.back().header->incarnation);
   });
   if (disputes && accepts && (is_sure || has_started) && !is_witnessed) return true;
-  return borrows && (disputes || (has_started && !is_witnessed &&
-                                  records_in(window.route.track->blocks(window.to, window.slots)) > 0));
+  return borrows &&
+         (disputes || (!is_witnessed && records_in(window.route.track->blocks(window.to, window.slots)) > 0));
 }
 
 }  // namespace

@@ -64,5 +64,18 @@ TEST(Sources, AreNotDoubtedWherePacketsAreSecondsLateBothWays) {
   EXPECT_EQ(lab.sum().counts, Counts{.lost = 240});
 }
 
+TEST(NoSource, AWriterThatIsSecondsLateMakesNoLossButAnOutageStands) {
+  for (const std::optional<Nanos> late :
+       {std::optional(3s), std::optional(7s), std::optional<std::chrono::seconds>()}) {
+    Lab lab;
+    lab.tamper("bh", [](batch::Batch& batch) { batch.header.clock.anchor.reset(); });
+    for (uint64_t n = 0; n < 400; ++n) {
+      lab.see("ah", n * 50ms, {n});
+      if (late) lab.see("bh", n * 50ms + 20ms + *late, {n});
+    }
+    EXPECT_EQ(lab.sum(Segment::wan, {}, 7, 9).counts, (late ? Counts{.unknown = 40} : Counts{.lost = 40}));
+  }
+}
+
 }  // namespace
 }  // namespace sojourn::match::lab
