@@ -6,9 +6,11 @@
 #include <set>
 
 #include "batch/roster.h"
+#include "cluster/notices/reviewer.h"
 #include "config/routes.h"
 #include "emulator/check/checker.h"
 #include "match/matcher.h"
+#include "match/notices/unchecked.h"
 
 namespace sojourn::simulation {
 namespace {
@@ -69,11 +71,26 @@ std::vector<SlotRange> terms_of(const Receipts& receipts, const Receipts::Accoun
   return terms;
 }
 
+/// What the reviews in etcd say of the sites that they closed without, and nothing else.
+match::ReviewsPtr unchecked_sites(Stage& stage) {
+  match::Reviews reviews;
+  for (const auto& [key, value] : stage.world.etcd().entries) {
+    auto entry = key.starts_with("review/") ? cluster::review_in(value) : std::nullopt;
+    if (!entry) continue;
+    std::erase_if(entry->second.doubts, [](const auto& doubt) { return !match::is_of_unchecked_lanes(doubt.first); });
+    if (!entry->second.doubts.empty()) reviews[entry->first].doubts = std::move(entry->second.doubts);
+  }
+  return std::make_shared<const match::Reviews>(std::move(reviews));
+}
+
 /// What the rows must be under one version of the network file.
 class Reference {
  public:
   Reference(Stage& stage, config::NetworkPtr network)
-      : receipts_(stage.receipts), network_(std::move(network)), matcher_(network_) {
+      : receipts_(stage.receipts),
+        network_(std::move(network)),
+        matcher_(network_),
+        unchecked_(unchecked_sites(stage)) {
     for (const config::Probe& probe : network_->probes) {
       const Receipts::Account& account = stage.receipts.of(probe.id);
       for (const auto& [slot, batch] : account.offered) {
@@ -122,7 +139,15 @@ class Reference {
 
   void add_choices(config::Lane lane, Second second, std::span<const config::ProbeId> probes,
                    std::vector<Groups>& choices) {
-    if (probes.empty()) return choices.push_back(judge(lane, second));
+    if (probes.empty()) {
+      // A loss that only an absent third site could check is unknown, even if that site's batches come later.
+      if (!unchecked_->empty()) {
+        matcher_.consult(unchecked_, match::OpenReview::presume);
+        choices.push_back(judge(lane, second));
+        matcher_.consult(nullptr, match::OpenReview::await);
+      }
+      return choices.push_back(judge(lane, second));
+    }
     for (const SlotRange term : terms_of(receipts_, *accounts_.at(probes.front()), second)) {
       matcher_.expect(probes.front(), term);
       add_choices(lane, second, probes.subspan(1), choices);
@@ -142,6 +167,7 @@ class Reference {
   config::NetworkPtr network_;
   std::map<config::ProbeId, const Receipts::Account*> accounts_;
   match::Matcher matcher_;
+  match::ReviewsPtr unchecked_;
   Nanos axis_error_{};
   std::map<config::SiteId, RangeSet> doubtful_;
 };

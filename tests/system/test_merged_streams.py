@@ -10,7 +10,7 @@ from test_odd_captures import totals
 from test_odd_taps import reasons
 
 
-def stream(pairs, gap, merges, loses=lambda n: False, v6=False):
+def stream(pairs, gap, merges, loses=lambda n: False, v6=False, shift=0):
     """Pairs of 200-byte segments at 1 in 16. The WAN `loses` the second of some, and the far NIC `merges` others."""
     world = World({"a": "h1", "b": "h1"}, one_in=16)
     for n in range(pairs):
@@ -19,6 +19,7 @@ def stream(pairs, gap, merges, loses=lambda n: False, v6=False):
             for seq in (400 * n, 400 * n + 200)
         ]
         arrivals = [replace(pair[0], payload=pair[0].payload + pair[1].payload)] if merges(n) else pair
+        arrivals = [replace(one, seq=one.seq + shift) for one in arrivals]
         world.taps["a-h1"].hear(T0 + n * gap, [plain(one)[0] for one in pair])
         world.taps["b-h1"].hear(T0 + n * gap + 20 * MS, [plain(one)[0] for one in arrivals[: 1 if loses(n) else 2]])
     world.chatter(T0 - S, T0 + pairs * gap + 4 * S)

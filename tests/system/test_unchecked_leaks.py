@@ -27,13 +27,13 @@ def test_a_leak_that_only_a_lesser_lane_shows_is_no_loss_while_that_lanes_site_i
     assert replay_without("d-h1", world, start_cluster)["lost"] == 0
 
 
-def feeding_b_beside(lose, answers=0):
+def feeding_b_beside(lose, answers=0, reach=2):
     """Four sound sites. b sends much to c, nothing to d, and so many packets a second to a."""
     world = World({site: "h1" for site in "abcd"})
     world.chatter(T0 - S, T0 + (SECONDS + 4) * S)
     converse(world, "c")
     for n in range(answers * SECONDS):
-        world.send(T0 + n * S // answers, "b", "a")
+        world.send(T0 + n * S // answers, "b", "a", reach=reach)
     feed(world, lose=lose)
     return world
 
@@ -51,19 +51,26 @@ def test_two_truths_a_dead_host_or_lane_is_loss_though_an_absent_site_might_show
     assert replay_without("d-h1", feeding_b_beside(lose), start_cluster)["lost"] == lost * SECONDS
 
 
-def test_a_way_back_too_thin_to_show_a_leak_does_not_stand_in_for_an_absent_site(start_cluster):
+def test_a_way_back_that_is_down_does_not_stand_in_for_an_absent_site(start_cluster):
     world, keeps = World({site: "h1" for site in "abc"}), by_chance(0.9)
     world.chatter(T0 - S, T0 + (SECONDS + 4) * S)
-    for n in range(SECONDS):
-        world.send(T0 + n * S, "b", "a")
     world.taps["b-h1"].wire = lambda packet: plain(packet) if keeps(packet) else []
+    for n in range(50 * SECONDS):
+        world.send(T0 + n * 20 * MS, "b", "a", reach=1)
     converse(world, "c")
     feed(world)
     assert replay_without("c-h1", world, start_cluster)["lost"] == 0
 
 
 def test_but_it_hides_no_loss_while_that_site_is_there(start_cluster):
-    found = replay_without("d-h1", feeding_b_beside(lambda n: n % 10 == 5, answers=1), start_cluster)
+    world = feeding_b_beside(lambda n: n % 10 == 5, answers=50, reach=1)
+    found = replay_without("d-h1", world, start_cluster)
+    assert (found["lost"], found["unknown"]) == (20 * SECONDS, 0)
+
+
+def test_two_truths_a_lane_whose_few_answers_all_pass_finds_its_loss_while_a_site_is_away(start_cluster):
+    """A leak that spares those answers gives the captures that are present. Only c's could differ."""
+    found = replay_without("c-h1", feeding_b_beside(lambda n: n % 10 == 5, answers=1), start_cluster)
     assert (found["lost"], found["unknown"]) == (20 * SECONDS, 0)
 
 

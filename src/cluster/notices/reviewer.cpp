@@ -59,13 +59,6 @@ constexpr Nanos kept_after_removal = 7 * 24h;
 
 std::string key_of(config::ProbeId probe) { return fmt::format("{}{}", key_prefix, probe); }
 
-std::optional<std::pair<config::ProbeId, match::Review>> review_in(const std::string& value) {
-  auto entry = unpack<std::pair<config::ProbeId, match::Review>>(review_format, Bytes(value.begin(), value.end()));
-  if (entry) return std::move(*entry);
-  spdlog::warn("{}; it will be made again", entry.error().message);
-  return std::nullopt;
-}
-
 /// The first second that the packets of `second` can put in doubt. A clock that is seconds behind shows only that much
 /// later, which the `recent` seconds cannot wait for.
 Second first_in_doubt(Second second, SlotRange recent) {
@@ -109,6 +102,13 @@ SlotRange acknowledged_slots(const Reviewer::Parts& parts, config::ProbeId probe
 }
 
 }  // namespace
+
+std::optional<std::pair<config::ProbeId, match::Review>> review_in(const std::string& value) {
+  auto entry = unpack<std::pair<config::ProbeId, match::Review>>(review_format, Bytes(value.begin(), value.end()));
+  if (entry) return std::move(*entry);
+  spdlog::warn("{}; it will be made again", entry.error().message);
+  return std::nullopt;
+}
 
 bool Reviewer::is_closed(config::ProbeId probe, Second second) const {
   const auto review = reviews_->find(probe);

@@ -13,6 +13,9 @@
 
 namespace sojourn::cluster {
 
+/// From the value of a review's key in etcd. Nothing if that is damaged.
+[[nodiscard]] std::optional<std::pair<config::ProbeId, match::Review>> review_in(const std::string& value);
+
 class Reviewer {
  public:
   struct Parts {

@@ -28,19 +28,17 @@ bool lacks_its_busiest_peer(const Window& window, Node node, std::span<const Tap
   });
 }
 
-/// Whether no more than strays of the way back arrive to show a leak, while another lane has more of the far taps'. One
-/// that is missed before a public NAT arrives on no lane.
+/// Whether nothing of the way back arrives that could show a leak, while the far taps send more to another site. A
+/// packet that is missed before a public NAT arrives on no lane.
 bool has_a_better_check_elsewhere(const Window& window) {
   const Track& back = *window.route.reverse;
-  size_t telling = 0;
+  const auto would_show = [&](const Group* group) {
+    return !back.has_aliases() || back.aliases_of(group->flow).empty();
+  };
   for (const Block& block : back.blocks(opposite(window.from), window.slots)) {
-    if (!back.has_aliases()) {
-      telling += block.groups.size() + block.evidence.witnesses.size();
-    } else if (telling <= more_than_strays) {
-      for_each_group(block.groups, [&](const Group& group) { telling += back.aliases_of(group.flow).empty() ? 1 : 0; });
-    }
+    if (std::ranges::any_of(block.groups, would_show) || (!back.has_aliases() && !block.evidence.witnesses.empty()))
+      return false;
   }
-  if (telling > more_than_strays) return false;
   bool found = false;
   for_each_node(window.route.stages[window.to], [&, near = site_of_stage(window, window.from)](Node node) {
     found |= has_a_busiest_peer(window, node, [&](config::SiteId peer) { return peer != near; });
