@@ -15,7 +15,24 @@ A stranger is a known miss only if its flow is seen again, and the outage preven
 | **The same, but only a busy lane begins a probation, and it ends when that lane is busy again** | 0 | 0 | None on that seed |
 
 The two parts were first run together, so we do not know each one's gain on the short outage. The long one needs the probation, since a verdict's window holds no stranger after 2 s.
-The probation is the scout's memory, and reaches verdicts as a notice. A collector that takes a lane over in mid-outage lacks it. The notice spares the outage itself: a tap that missed 15% would have seen the rest.
+The probation reaches verdicts as a notice. That spares the outage itself: a tap that missed 15% would have seen the rest.
+
+### A probation as saved input
+
+That probation was one scout's memory. It ended after 60 s, since no other lane could end it, and a dead lane would have hidden a mended tap's loss for good. So the missing piece was a way to say "cleared".
+
+Now a second notice does. The probe repeats its probation in every second until that comes. A scout that finds one in the batches or the review takes it up, on whichever lane and collector, and the first lane to check enough packets clears it.
+With that, quiet lanes and flows of one packet may begin a probation too, and the 60 s are gone.
+
+| Trap | What we did |
+|---|---|
+| A capture with arrivals only, and one stray frame that leaves, seems to miss all the others, and nothing could ever clear it. An older test lost all 25 of its losses. | One match begins no probation |
+| A standby that was named with its partner gets no packet that could clear it | Its probation does not count on a lane that goes by the partner |
+| A lane behind a public NAT would clear a tap whose misses it cannot show | Its rewritten packets clear nothing |
+
+200 fresh mixes from 993000000, of which 83 have a leak, found 99.987% of owed loss before and after, with the same three untrue reasons.
+Ten seeds of `leaky-mirror` from 20 found 93.4% before and all after, though other fixes lay between those two programs.
+On thin lanes the doubt now outlasts the leak: of 37 mended mixes with leaks, three more had a path with one or two packets undecided. That was before witnesses counted towards a clearance.
 
 ## Lanes with no way back
 
@@ -29,7 +46,18 @@ The probation is the scout's memory, and reaches verdicts as a notice. A collect
 | Any absent site makes the loss unknown | Built first. It passes B19, but one dead branch would hide the loss of every one-way feed. It is what batches below level 3 get. |
 | **Only the site to which the tap sent most** | Kept. The header names it, in 4 bytes, at sites with one stage. |
 
-A leak that only a lesser lane would show, such as a filter of one VLAN, is still missed while that lane's site is away.
+### What an absent site might have shown
+
+A tap that lacks a VLAN cannot say where that VLAN's packets go, so the header's busiest site is no help. But the lane shows the shape: a subnet loses everything, and the tap sees nothing of it either way.
+That, or a whole protocol or family, is now unknown while any site is away. A single host or port is not, since in a large network some site is always away, and every dead host would be hidden.
+
+A way back may also exist and show nothing. We tried three meanings of that.
+
+| The way back brings | Seeds of the simulation in which a fault elsewhere hid real loss |
+|---|---|
+| Under 20 samples | 4 of 200 |
+| Six or fewer | 2 of 460 |
+| **None that passed no NAT** | 1 of those 2, in which a probe that should have seen them was down |
 
 ## What it hides
 

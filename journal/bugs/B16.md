@@ -1,6 +1,6 @@
 # B16: A last tap leaks, and too few strangers show it
 
-State: fixed in part.
+State: fixed.
 
 The project's random mixes found it. Seven to ten strangers on the way back were too few, or were put down to declared drops, so the leak read as loss.
 
@@ -14,12 +14,11 @@ The project's random mixes found it. Seven to ten strangers on the way back were
 
 **The third mix.** 553002660 did hold a sign, and so does a leak that lasts through a long outage. See [vouching](../vouching.md). Both are in `mended_mixes/a-leak-that-*`.
 
-**Left.** Each is false loss, while an outage keeps away the packets that would show the leak. The tests are in `tests/known/test_unchecked_leaks.py`.
+**The rest.** The first probation was a scout's memory, and began only on a busy lane. It is now [saved input](../vouching.md#a-probation-as-saved-input). The tests are in `tests/system/test_unchecked_leaks.py`.
 
-| Case | Test | False loss |
+| Case | False loss before | Now |
 |---|---|---|
-| The outage outlasts the probation's 60 s | The mix `b16-a-leak-outlasts-its-probation` | 118 rows |
-| The lane's collector restarts, and its scout forgets | `test_b16_a_leak_stays_known_when_*` | 278 packets, and none without the restart |
-| Every flow has one packet, so no probation begins | `test_b16_a_leak_that_only_flows_*` | 268 packets, and none with 20 flows |
-
-Lifting the limit was not built. Other lanes do not end a probation, so one dead lane would hide a sound tap's scattered loss for good.
+| The outage outlasts 60 s (the mix `a-leak-outlasts-a-minute-of-outage`) | 118 rows | None |
+| The lane's collector restarts | 278 packets | None |
+| Every flow has one packet | 268 packets | None |
+| The lane has 5 packets a second | Not run | None |

@@ -1,6 +1,6 @@
 # K34: In a file or stream, merged frames within 1,500 bytes, and UDP merged at the first tap, can read as loss
 
-State: fixed where Linux merged them, and a limit otherwise.
+State: fixed where Linux merged them, and where the two taps' tallies compare.
 
 Recorded from the project's own runs and reading, up to 0.5.0.
 
@@ -28,9 +28,8 @@ With one pair in 400 merged at 1 in 16, TCP had 2 false losses and has none, and
 
 **UDP merged at the first tap** needs no sign. A datagram's length is no longer among the bytes that select it, so the far tap keeps the first piece of each one that the near tap keeps.
 
-**Left.** A NIC that merges and writes a true checksum leaves no sign. A small merge that sampling passes over there takes one packet out of the far tap's records, as a loss does.
-That is a limit, like a virtual link and the first seven cut merges: `TwoTruths.ASampleThatIsMergedWithNoSign*` builds both, down to equal counts of packets and bytes.
+**B27.** A NIC that merges and writes a true checksum leaves no sign in the frame. Nor does a virtual link, or the first seven cut merges. We first called that two truths, since the reports were equal, but the captures differ.
+[Running tallies](../stream-tallies.md) now show it for TCP, and that page says what is left.
 
 **Tests.** `Merges.*`, `test_a_merge_that_sampling_passes_over_is_not_loss`, whose merged frames now have Linux's checksum, and `test_datagrams_that_the_senders_nic_will_split_are_not_lost`.
-
-**B27 is no case of two truths.** The reports are the same, but the captures differ: the far tap has every byte of the stream, and an IP ID is skipped. A lost bare ACK skips one too, and IPv6 has none. An exact sign needs the merged frame cut up again and its pieces traced, which was not built. The test is `test_b27_*` in `tests/known/test_dark_and_merged_frames.py`.
+`tests/system/test_merged_streams.py` has B27.

@@ -33,4 +33,12 @@ A model tester found that a carrier's protection switches were hidden too (mason
 | The time for which the other fibres were busy has a habit of its own | 3 |
 | Also, a silence passes for a timeout only if the answers stopped for all of it. Without the second change, that mended none. | 2 |
 
-**Left.** A spell that lies mostly in a stall: `test_capture_3_*` in `tests/known/test_dark_and_merged_frames.py`.
+**A spell that lies mostly in a stall.** On 100 seeds, 7 still had false loss. The fibre cannot know that packets were due, but the lane can.
+
+| Change | Of those 7 |
+|---|---|
+| A batch says that its pauses may be one fibre's. More than six samples that were due in any part of one are `inconclusive`. | 3 |
+| Also, a silence in which the tap saw more than six answers is no timeout | 0 |
+
+We had expected the first to do. But in those three the probe had reported the silence, and the matcher set it aside: stalls had made the answers' usual gap so long that they seemed to stop with it.
+Seeds 100 to 159, which nothing was tuned to, have none either. A spell that takes six samples or fewer beside a stall is still loss, as a burst of loss just before a pause is.

@@ -15,4 +15,14 @@ the probe reads just what it would from a prompt writer with a slow clock. docs/
 
 **Test.** `Stream.AProbeThatIsPausedAsItReadsItsFirstBacklogPlacesItRightly`.
 
-**What is left is a limit.** `TwoTimes.AWriterThatIsLateFromItsFirstFrameLooksLikeASlowClock` builds both truths, and their reports are equal.
+**B54, the late writer.** Both truths give the same reports, so the error must cover both. The stamps show by how much: a writer with a right clock is as late as they lie behind the collectors' time.
+
+| Option | Outcome |
+|---|---|
+| Call every such stream's axis assumed | Not built. An outage would turn `clock_uncertain` after 6 s at every probe with no source. |
+| **Add a lag of up to 2 s to the stated error** | Kept. The writer that is 800 ms late is within its error. Such a probe's rows turn final as much later. |
+| Call the axis assumed for a lag of 2 to 60 s | Built in the first fix, and removed. Clocks that were only slow hid a plain loss in seeds 628 and 673 of the simulation. |
+| **Doubt a lane on which packets arrive and none in time, if a probe has no source** | Kept. That rule was there for probes that had just started. |
+
+**Limit.** A writer that is late by over 2 s, or beside a clock that is ahead, still has its rows in the wrong seconds. If a one-way feed begins later than the capture, its first seconds read as lost, until the first late packets come.
+`TwoTimes.*` builds both truths, and `NoSource.*` the rule.

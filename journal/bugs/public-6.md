@@ -1,6 +1,6 @@
 # public-6: `reordered` is not exact at 1 in 1
 
-State: partly fixed.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -20,4 +20,5 @@ Wrong answer, small; plain use. P220.
 **Arrivals.** Those in one microsecond tied too, since a plain packet keeps only the time of its arrival. A tie is now looked up in the far probe's list (`rows/photo_finish.cpp`), at 1 in 1 and outside the steps.
 That reads the tied slot's records once more. A rank in each sighting would have needed bits that it lacks.
 
-**Left.** Packets that left in one microsecond under different DSCPs still tie. A slice lists each DSCP apart, so their order would need a new field. `test_public_6_*` in `tests/known/test_nat.py` shows it.
+**DSCPs.** A slice lists each DSCP apart, so packets of one microsecond under different DSCPs still tied. From level 3 the headcount lists such ties in the tap's order (`batch/ties.h`), at both ends.
+That costs nothing where no flow has any. A leg or transit does not read the list.
