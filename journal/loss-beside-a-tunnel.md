@@ -47,7 +47,7 @@ Each wrong mix has as many wrong rows without this rule, but for 956502127.
 | Mixes that nobody tuned to | Wrong rows |
 |---|---|
 | 300 with the lane's own tunnel, at up to 4,000 packets/s, out of `--first 956300000 --detours 1` | Untrue reasons in 956300482 and 956301090 |
-| 300 more, with only some hosts in it, out of `--first 956500000 --detours 1` | False loss in 956502127, which is mended, and in 956501399, which has a tunnel inside a tunnel. Packets counted twice in 956502205. |
+| 300 more, with only some hosts in it, out of `--first 956500000 --detours 1` | False loss in 956502127, which is mended. Also in 956501399, where the emulator was at fault: two gateways encrypted identical packets to the same bytes. Packets counted twice in 956502205. |
 | 200 with a standby and any tunnel, out of `--first 956001000 --routes 1 --detours 1` | Untrue reasons in 956001377, 689 and 792, and in 956002015, 106 and 205. One packet counted twice in 956001646. One mix was refused. |
 | 200 at up to 400 packets/s, with a standby and an outside tunnel in the WAN from one of its sites, out of `--first 956100000` | Untrue reasons in 956106624 |
 

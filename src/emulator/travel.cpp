@@ -207,7 +207,7 @@ Address public_address(size_t site, bool ipv6) {
   return {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 203, 0, 113, number};
 }
 
-void rewrite(const Route& route, Rewrite kind, Datagram& datagram) {
+void rewrite(const Route& route, Rewrite kind, int from_stage, Datagram& datagram) {
   FlowKey& flow = datagram.flow;
   const bool ipv6 = !is_ipv4(flow.src);
   const uint64_t mapping = key_of(route.key, flow.src[15], flow.src_port);
@@ -223,7 +223,11 @@ void rewrite(const Route& route, Rewrite kind, Datagram& datagram) {
     datagram.identity += mapping | 1;
   } else {
     flow = {.src = gateway(route.src, false), .dst = gateway(route.dst, false), .proto = proto_esp, .dscp = flow.dscp};
-    datagram.identity = key_of(mapping, datagram.identity);
+    // Each gateway on the way has a key of its own, so twins that different ones wrap are twins no more.
+    const auto is_earlier = [&](const PathRule& rule) {
+      return is_tunnel(rule.rewrite) && static_cast<int>(rule.hop) + 1 < from_stage;
+    };
+    datagram.identity = key_of(mapping + std::ranges::count_if(route.rules, is_earlier), datagram.identity);
     datagram.payload_length = static_cast<uint16_t>(std::min(datagram.payload_length + 80, 1400));
     datagram.syn = false;
   }
@@ -277,7 +281,7 @@ Datagram datagram_at(const Route& route, const Packet& packet, int stage) {
   // Copies of one datagram lose the same fragment, or together they would make it whole.
   if (stage >= packet.torn_from) datagram.missing_fragment = 1 + (scramble(packet.sent.identity) & 1);
   datagram.fragmented = stage >= packet.fragmented_from;
-  if (stage >= packet.rewritten_from) rewrite(route, packet.rewrite, datagram);
+  if (stage >= packet.rewritten_from) rewrite(route, packet.rewrite, packet.rewritten_from, datagram);
   if (stage >= packet.remarked_from) {
     datagram.remarked = true;
     datagram.flow.dscp = 8;
