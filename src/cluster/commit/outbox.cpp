@@ -12,6 +12,8 @@ constexpr Nanos spill_period = 250ms;
 /// All shards propose together, and so share their syncs, messages and swap. A larger cluster asks no more of etcd.
 constexpr Nanos least_round_spacing = 30ms;
 constexpr Nanos round_spacing_per_peer = 5ms;
+/// Shared by the shards that are behind. Each block is in memory several times over, on each of its replicas.
+constexpr int64_t backlog_bytes_a_round = 4 << 20;
 
 }  // namespace
 
@@ -141,7 +143,7 @@ Nanos Outbox::propose_by() {
   return *propose_by_;
 }
 
-void Outbox::propose() {
+void Outbox::propose(int64_t backlog_bytes) {
   const Outboxes::Parts& the = all_.the_;
   propose_by_.reset();
   proposing_ = true;
@@ -156,7 +158,8 @@ void Outbox::propose() {
   // A slow disk must not take a thread from matching.
   the.loop.compute(
       queue_.spilled_bytes() > 0 ? Pool::disk : Pool::compute,
-      [atlas = judging_->atlas, shard = shard_, parent = tip(), settlements = queue_.next_block(judging_->live_from()),
+      [atlas = judging_->atlas, shard = shard_, parent = tip(),
+       settlements = queue_.next_block(judging_->live_from(), backlog_bytes),
        rowless = judging_->rowless(tip().final)] { return build_block(*atlas, shard, parent, settlements, rowless); },
       [this, finish, starts = starts_, base = the.agreement.records()[shard_],
        version = the.agreement.charter().version](Proposal proposal) {
@@ -209,8 +212,11 @@ void Outboxes::begin_round() {
   round_due_ = Nanos::max();
   round_timer_ = nullptr;
   round_.set_spacing(std::max<Nanos>(least_round_spacing, round_spacing_per_peer * the_.peers.all().size()));
+  const auto is_behind = [](const Outbox& outbox) { return outbox.queue_.spilled_bytes() > 0 || outbox.is_full(); };
+  const int64_t backlog_bytes =
+      backlog_bytes_a_round / std::max<int64_t>(std::ranges::count_if(outboxes_, is_behind), 2);
   for (Outbox& outbox : outboxes_) {
-    if (outbox.can_propose()) outbox.propose();
+    if (outbox.can_propose()) outbox.propose(backlog_bytes);
   }
 }
 

@@ -79,7 +79,7 @@ class Outbox {
   [[nodiscard]] bool can_propose() const;
   /// When it wants a round of commits to begin. It joins any that begins sooner.
   [[nodiscard]] Nanos propose_by();
-  void propose();
+  void propose(int64_t backlog_bytes);
   void spill();
 
   Outboxes& all_;

@@ -7,7 +7,6 @@ namespace {
 
 // For each shard. A collector leads 16 of them, or 24 while another is down.
 constexpr int64_t most_queued_bytes = 4 << 20;
-constexpr int64_t old_bytes_a_block = 4 << 20;
 /// What stays in memory of a settlement that is in a file.
 constexpr int64_t settlement_bytes = sizeof(Settlement) + 2 * sizeof(store::SettledRows);
 
@@ -16,6 +15,10 @@ int64_t bytes_in_a_block(const Settlement& settlement) {
   for (const store::SettledRowsPtr& rows : settlement.rows)
     bytes += rows ? static_cast<int64_t>(rows->encoded_bytes()) : 0;
   return bytes;
+}
+
+bool is_spilled(const Settlement& settlement) {
+  return std::ranges::any_of(settlement.rows, [](const auto& rows) { return rows && !rows->is_in_memory(); });
 }
 
 }  // namespace
@@ -80,9 +83,8 @@ void SettledQueue::trim(Second live_from) {
 }
 
 void SettledQueue::drop_spilled() {
-  const auto is_spilled = [](const store::SettledRowsPtr& rows) { return rows && !rows->is_in_memory(); };
   for (auto next = entries_.begin(); spilled_bytes_ > 0 && next != entries_.end();)
-    next = std::ranges::any_of(next->second.rows, is_spilled) ? erase(next) : std::next(next);
+    next = is_spilled(next->second) ? erase(next) : std::next(next);
 }
 
 std::vector<store::SettledRowsPtr> SettledQueue::in_memory() const {
@@ -120,7 +122,7 @@ void SettledQueue::for_each(SlotRange seconds, const std::function<void(const Se
     for_each(next->first.first, seconds, visit);
 }
 
-std::vector<Settlement> SettledQueue::next_block(Second live_from) const {
+std::vector<Settlement> SettledQueue::next_block(Second live_from, int64_t backlog_bytes) const {
   std::vector<const Settlement*> candidates;
   // A later one may rest on an earlier one, as legs do on their `wan`, so it waits for the next block.
   for (auto next = entries_.begin(); next != entries_.end(); next = entries_.upper_bound(next->first))
@@ -129,10 +131,11 @@ std::vector<Settlement> SettledQueue::next_block(Second live_from) const {
     return std::pair(settlement->question.second, settlement->question.lane_index);
   });
   std::vector<Settlement> block;
-  for (int64_t old_bytes = 0; const Settlement* settlement : candidates) {
-    if (old_bytes > old_bytes_a_block) break;
+  for (const Settlement* settlement : candidates) {
+    const bool is_backlog = settlement->question.second < live_from || is_spilled(*settlement);
+    if (is_backlog && backlog_bytes <= 0) continue;
     block.push_back(*settlement);
-    old_bytes += settlement->question.second < live_from ? bytes_in_a_block(*settlement) : 0;
+    backlog_bytes -= is_backlog ? bytes_in_a_block(*settlement) : 0;
   }
   return block;
 }

@@ -45,8 +45,9 @@ class SettledQueue {
   void for_each(uint32_t lane_index, SlotRange seconds, const std::function<void(const Settlement&)>& visit) const;
   /// The same with every lane's.
   void for_each(SlotRange seconds, const std::function<void(const Settlement&)>& visit) const;
-  /// All of the live seconds, and the newest others up to about the size of a block. One for a lane and second.
-  [[nodiscard]] std::vector<Settlement> next_block(Second live_from) const;
+  /// The newest first: all live ones that are in memory, and about `backlog_bytes` of the others. One for a lane and
+  /// second.
+  [[nodiscard]] std::vector<Settlement> next_block(Second live_from, int64_t backlog_bytes = 1 << 20) const;
 
  private:
   using Entries = std::multimap<std::pair<uint32_t, Second>, Settlement>;
