@@ -60,8 +60,18 @@ std::string option_for_peers_at_any_address() {
   _exit(0);
 }
 
-/// A child sees to the member's seat, its vote and renewals. It forks before any lookup has begun, since it would
-/// inherit that thread's locks but not the thread.
+/// One that somebody else has stopped is not woken.
+void freeze_member(pid_t etcd, Nanos time) {
+  std::string state;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", etcd)), state);
+  if (state.find(") T ") != std::string::npos) return;
+  kill(etcd, SIGSTOP);
+  std::this_thread::sleep_for(time);
+  kill(etcd, SIGCONT);
+}
+
+/// A child sees to the member's seat, its vote, its leadership and renewals. It forks before any lookup has begun,
+/// since it would inherit that thread's locks but not the thread.
 void attend_after_exec(const etcd::MemberSettings& settings, etcd::CheckedKey& key) {
   std::array<int, 2> ends{};
   const pid_t parent = getpid();
@@ -73,6 +83,11 @@ void attend_after_exec(const etcd::MemberSettings& settings, etcd::CheckedKey& k
   if (char none = 0; getppid() != parent || read(ends[0], &none, 1) != 0) _exit(0);
   const std::jthread promoter([&settings] {
     if (etcd::await_vote(settings)) spdlog::info("{} has its vote", settings.name);
+  });
+  const std::jthread leader_watch([&] {
+    etcd::watch_leadership(settings, std::bind_front(freeze_member, parent)).or_else([](const Error& why) {
+      spdlog::warn(why.message);
+    });
   });
   const std::jthread seat_watch([&] {
     for (int round = 1; std::this_thread::sleep_for(5s), !etcd::has_lost_its_seat(settings); ++round) {

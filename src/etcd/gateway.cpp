@@ -32,6 +32,7 @@ constexpr Nanos reply_timeout = 1s;
 constexpr Nanos time_per_byte = 8us;
 constexpr int64_t small_request_bytes = 32 << 10;
 constexpr Nanos connect_timeout = 700ms;
+constexpr int most_slow_replies = 4;  // In a row.
 constexpr size_t most_idle_streams = 8;
 /// Beast would otherwise read 512 bytes for each turn of the loop, and a busy loop would run out of time.
 constexpr size_t read_bytes = 64 << 10;
@@ -95,6 +96,13 @@ struct Gateway::State {
     if (member != current) return;
     current = (current + 1) % members.size();
     idle.clear();
+    slow_replies = 0;
+  }
+
+  void note_pace(size_t member, Nanos took) {
+    if (member != current || members.size() == 1) return;
+    slow_replies = took > slow_reply ? slow_replies + 1 : 0;
+    if (slow_replies > most_slow_replies) move_on_from(member);
   }
 
   /// The member at their far end may have a key that has been replaced since.
@@ -108,6 +116,7 @@ struct Gateway::State {
     self->drop_streams_of_old_files();
     Reply reply;
     bool sent = false;
+    std::pair<size_t, Nanos> answered;  // By whom, and how soon.
     for (size_t tried = 0; tried < self->members.size() && !sent; ++tried) {
       const size_t member = self->current;
       try {
@@ -119,7 +128,9 @@ struct Gateway::State {
           self->idle.pop_back();
         }
         sent = true;
+        const auto sent_at = std::chrono::steady_clock::now();
         reply = co_await exchange(*stream, request);
+        answered = {member, std::chrono::steady_clock::now() - sent_at};
         if (member == self->current && self->idle.size() < most_idle_streams) self->idle.push_back(std::move(stream));
       } catch (const boost::system::system_error& error) {
         reply = fail("etcd at {}: {}", format_endpoint(self->members[member]), error.code().message());
@@ -128,7 +139,10 @@ struct Gateway::State {
       }
       if (!reply) self->move_on_from(member);
     }
+    const bool is_answered = reply.has_value();
     if (self->open) done(std::move(reply));
+    // Only now, since `done` may ask which member answered.
+    if (is_answered) self->note_pace(answered.first, answered.second);
   }
 
   static asio::awaitable<void> ask_certificates(std::shared_ptr<State> self,
@@ -151,6 +165,7 @@ struct Gateway::State {
   io::TlsContextSource tls;
   size_t current = 0;
   std::vector<std::unique_ptr<Stream>> idle;  // All to the current member.
+  int slow_replies = 0;
   bool open = true;
 };
 

@@ -8,6 +8,9 @@
 
 namespace sojourn::etcd {
 
+/// Several times what a write takes between the farthest zones.
+inline constexpr Nanos slow_reply = 400ms;
+
 class Gateway {
  public:
   using Reply = Result<boost::json::object>;
@@ -16,6 +19,7 @@ class Gateway {
                                                              const io::Credentials& credentials);
   ~Gateway();
 
+  /// It leaves a member that keeps answering slowly.
   /// Tries the members in turn until one takes the request, and never sends it twice: after an error it may have been
   /// carried out. `needs_leader` makes a member that is cut off refuse at once.
   void post(const std::string& path, const boost::json::object& body, bool needs_leader,

@@ -67,9 +67,13 @@ void MemberWatch::look() {
     // A member whose disk has stalled still gives the list, from memory. For a read it must catch up with the log.
     Gateway& gateway = *line.gateway;
     const json::object range{{"request_range", json::object{{"key", unused_key}}}};
-    gateway.post("/v3/kv/txn", {{"success", json::array(1, range)}}, true, [&gateway, done](Gateway::Reply read) {
-      read ? gateway.post("/v3/cluster/member/list", {}, true, done) : done(std::move(read));
-    });
+    gateway.post("/v3/kv/txn", {{"success", json::array(1, range)}}, true,
+                 [=, this, &gateway, &slow_since = lines_.at(address).slow_since,
+                  asked = loop_.steady_now()](Gateway::Reply read) {
+                   slow_since = loop_.steady_now() - asked > slow_reply ? std::optional(slow_since.value_or(asked))
+                                                                        : std::nullopt;
+                   read ? gateway.post("/v3/cluster/member/list", {}, true, done) : done(std::move(read));
+                 });
   }
   count();
 }
@@ -91,13 +95,20 @@ void MemberWatch::take(const std::string& address, Gateway::Reply reply) {
   }
 }
 
+/// Where all are slow, the cause may be the leader, or this machine.
+bool MemberWatch::is_slower_than_another(const Line& line) const {
+  const auto is_quick = [](const auto& other) { return other.second.failure.empty() && !other.second.slow_since; };
+  return line.slow_since && loop_.steady_now() - *line.slow_since > 2 * patience &&
+         std::ranges::any_of(lines_, is_quick);
+}
+
 std::string MemberWatch::fault_of(const Seat& seat) const {
   if (!seat.member.fault.empty()) return seat.member.fault;
   std::string fault;
   for (const auto& [address, line] : lines_) {
     const bool is_its_own = line.member_id.empty() ? address == seat.member.address : line.member_id == seat.id;
     if (is_its_own && (line.failure.empty() || (line.sound_at && loop_.steady_now() - *line.sound_at < patience)))
-      return {};
+      return is_slower_than_another(line) ? "it answers slowly; check its disk" : "";
     if (is_its_own || address == seat.member.address)
       fault = line.failure.empty() ? "another etcd answers at " + address : line.failure;
   }

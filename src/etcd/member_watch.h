@@ -18,9 +18,10 @@ class MemberWatch {
   /// One address. A member may have two: the one given, and the one that it advertises.
   struct Line {
     std::unique_ptr<Gateway> gateway;
-    std::string member_id;          ///< Of whoever last answered there.
-    std::string failure;            ///< Of the last look.
-    std::optional<Nanos> sound_at;  ///< When it last answered.
+    std::string member_id;            ///< Of whoever last answered there.
+    std::string failure;              ///< Of the last look.
+    std::optional<Nanos> sound_at;    ///< When it last answered.
+    std::optional<Nanos> slow_since;  ///< Set while its reads are slow.
   };
   struct Seat {
     std::string id;
@@ -30,6 +31,7 @@ class MemberWatch {
   void look();
   void open_lines();
   void take(const std::string& address, Gateway::Reply reply);
+  [[nodiscard]] bool is_slower_than_another(const Line& line) const;
   [[nodiscard]] std::string fault_of(const Seat& seat) const;
   void report();
 

@@ -14,6 +14,7 @@
 #include <utility>
 
 #include "etcd/gateway.h"
+#include "etcd/leader_watch.h"
 #include "etcd/roll_call.h"
 #include "etcd/write_ahead_log.h"
 #include "io/replace_file.h"
@@ -249,9 +250,12 @@ Roster others_of(const MemberSettings& settings) {
 }
 
 /// By loopback, which every member's certificate names, since a NAT may not turn the member's own address back to it.
+Endpoint by_loopback(const Endpoint& address) {
+  return {address.host.starts_with("127.") ? address.host : "127.0.0.1", address.port};
+}
+
 Roster itself(const MemberSettings& settings, const Endpoint& address) {
-  return {{{address.host.starts_with("127.") ? address.host : "127.0.0.1", address.port}},
-          io::credentials_of(settings.secrets, {Role::etcd, settings.name})};
+  return {{by_loopback(address)}, io::credentials_of(settings.secrets, {Role::etcd, settings.name})};
 }
 
 bool is_anothers(const std::vector<Seat>& seats, const std::string& peer_url, uint64_t id) {
@@ -483,6 +487,19 @@ Result<> await_vote(const MemberSettings& settings) {
   // etcd never promotes a learner by itself, and has room for only one.
   for (Result<> voting = keep_trying(promote); !voting; voting = keep_trying(promote))
     spdlog::warn("cannot tell yet whether {} has a vote: {}", settings.name, voting.error().message);
+  return {};
+}
+
+Result<> watch_leadership(const MemberSettings& settings, std::function<void(Nanos)> freeze) {
+  const auto address = own_address(settings);
+  SOJOURN_TRY(address);
+  if (settings.members.size() == 1) return {};
+  io::EventLoop loop(1);
+  auto gateway =
+      Gateway::open(loop, {by_loopback(*address)}, io::credentials_of(settings.secrets, {Role::etcd, settings.name}));
+  SOJOURN_TRY(gateway);
+  const LeaderWatch watch(loop, std::move(*gateway), settings.data_dir, std::move(freeze));
+  loop.run();
   return {};
 }
 

@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <vector>
 
+#include "base/time.h"
 #include "base/transport.h"
 
 namespace sojourn::etcd {
@@ -39,6 +40,9 @@ void forget_founding(const MemberSettings& settings);
 
 /// Returns once the running member has a vote, promoting it if it is a learner, however long that takes.
 [[nodiscard]] Result<> await_vote(const MemberSettings& settings);
+
+/// Runs a LeaderWatch on the member for good, unless it cannot be started.
+[[nodiscard]] Result<> watch_leadership(const MemberSettings& settings, std::function<void(Nanos)> freeze);
 
 /// Succeeds if there is no such member.
 [[nodiscard]] Result<> remove_member(const MemberSettings& settings);

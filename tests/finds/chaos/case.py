@@ -7,7 +7,7 @@ import sys
 import tempfile
 import time
 import traceback
-from rig import Rig, isolate
+from rig import Rig, isolate, sh
 from world import World  # noqa: F401
 
 CONTROL = "--control" in sys.argv
@@ -34,6 +34,14 @@ class Case(Rig):
         ]
         own = [v for v in lines if tuple(self.world.labels[v[0]][:4]) == path and start <= v[1] < end]
         return sum(v[2] for v in own), sum(v[2] - v[3] for v in own)
+
+    def etcd_leader(self):
+        keys = self.dir / "secrets"
+        curl = f"curl -sm 3 --noproxy '*' --cacert {keys}/etcd-ca.pem --cert {keys}/etcd-client/c1.pem"
+        for name in self.etcd:
+            said = sh(f"{curl} --key {keys}/etcd-client/c1.key https://{self.ip[name]}:2379/metrics", False).stdout
+            if "\netcd_server_is_leader 1" in said:
+                return name
 
     def final_through(self, second):
         if not self.wait(
