@@ -27,9 +27,8 @@ tcp_info info_of(int socket) {
 
 }  // namespace
 
-void prepare_for_pacing(int socket) {
-  constexpr int ethernet_segment_bytes = 1460;
-  set_option(socket, IPPROTO_TCP, TCP_MAXSEG, ethernet_segment_bytes);
+void prepare_for_pacing(int socket, int segment_bytes) {
+  set_option(socket, IPPROTO_TCP, TCP_MAXSEG, segment_bytes);
   // Cubic takes a carrier's loss for congestion, and on a long link then cannot fill even the budget. Where the kernel
   // does not offer BBR the usual choice stays.
   set_option(socket, IPPROTO_TCP, TCP_CONGESTION, "bbr");
@@ -74,7 +73,9 @@ Flight flight_of(int socket) {
           .segment_bytes = std::max(info.tcpi_snd_mss, 1U),
           .arrived = info.tcpi_sacked,
           .lost = info.tcpi_lost,
-          .resent = info.tcpi_retrans};
+          .resent = info.tcpi_retrans,
+          .acknowledged_bytes = info.tcpi_bytes_acked,
+          .since_last_acknowledged = std::chrono::milliseconds(info.tcpi_last_ack_recv)};
 }
 
 uint64_t wire_bytes_sent(int socket, bool ipv6) {

@@ -7,9 +7,9 @@
 
 namespace sojourn::io {
 
-/// Call before connecting. Keeps segments to Ethernet's size, so that pacing is as fine on any link, and makes closing
-/// drop what is still queued, which would otherwise be sent outside the budget.
-void prepare_for_pacing(int socket);
+/// Call before connecting. Keeps segments to a size that is Ethernet's at most, so that pacing is as fine on any link,
+/// and makes closing drop what is still queued, which would otherwise be sent outside the budget.
+void prepare_for_pacing(int socket, int segment_bytes);
 /// Keeps an idle connection known to firewalls, and ends one that they have dropped, within the time that a row may
 /// take.
 void watch_for_silence(int socket);
@@ -31,6 +31,8 @@ struct Flight {
   uint32_t arrived = 0;
   uint32_t lost = 0;
   uint32_t resent = 0;
+  uint64_t acknowledged_bytes = 0;  ///< So far.
+  std::chrono::milliseconds since_last_acknowledged{};
 };
 [[nodiscard]] Flight flight_of(int socket);
 

@@ -30,6 +30,7 @@ constexpr uint64_t least_piece_bytes = 64;
 constexpr uint64_t piece_header_bytes = 2 * 66;  // Its own, and those of an acknowledgement.
 /// A probe names its pieces' size in its hello, as a server name with this ending, and the collector answers in kind.
 constexpr std::string_view piece_name_ending = ".invalid";
+constexpr size_t tcp_option_bytes = 12;  // Timestamps.
 constexpr size_t record_bytes = 16 << 10;
 /// The most that one system call carries. A connection's buffer grows towards it only as it needs to.
 constexpr size_t largest_transfer_bytes = 256 << 10;
@@ -49,10 +50,12 @@ auto TlsStream::then(Step step) {
 }
 
 TlsStream::TlsStream(Tcp::socket unopened, const TlsContext& context, const Member& collector, Role own_role,
-                     std::shared_ptr<ReplacedKeys> replaced)
+                     std::shared_ptr<ReplacedKeys> replaced, std::shared_ptr<SegmentSize> segment_size)
     : socket_(std::move(unopened)),
       tls_(std::make_unique<TlsEngine>(context->native_handle(), true)),
       replaced_(std::move(replaced)),
+      segment_size_(std::move(segment_size)),
+      segment_bytes_(segment_size_->bytes()),
       timer_(socket_.get_executor()),
       target_(collector.address),
       peer_{Role::collector, collector.name},
@@ -117,7 +120,7 @@ void TlsStream::connect(Addresses addresses) {
   error_code error;
   std::ignore = socket_.close(error);
   std::ignore = socket_.open(address.protocol(), error);
-  if (!error && paced_) prepare_for_pacing(socket_.native_handle());
+  if (!error && paced_) prepare_for_pacing(socket_.native_handle(), segment_bytes_);
   if (!error && is_between_collectors_) watch_for_silence(socket_.native_handle());
   if (!error && rate_limit_) limit_rate(*rate_limit_);
   socket_.async_connect(address,
@@ -299,9 +302,13 @@ void TlsStream::flush() {
   if (paced_ && is_thin()) {
     resend_guard_.note_write(unsent.size(), std::exchange(queued_at_, {}).value_or(steady_now()));
     watch_flight();
-    // The mark keeps TCP from joining several writes into one resend.
-    error_code left_to_the_next;
-    unsent += socket_.send(unsent, Tcp::socket::message_end_of_record, left_to_the_next);
+  }
+  // The mark keeps TCP from joining several writes into one resend, or small segments into one packet that is split
+  // only after this machine's own filter has dropped it.
+  const bool is_shrunk = paced_ && segment_bytes_ < SegmentSize::usual_bytes;
+  for (error_code left_to_the_next; (is_shrunk || (paced_ && is_thin())) && unsent.size() > 0 && !left_to_the_next;) {
+    const size_t piece = is_shrunk ? segment_bytes_ - tcp_option_bytes : unsent.size();
+    unsent += socket_.send(asio::buffer(unsent, piece), Tcp::socket::message_end_of_record, left_to_the_next);
   }
   asio::async_write(socket_, unsent, [self = shared_from_this()](const error_code& error, size_t) {
     // The next read fails too, and may first find an alert that names the cause.
@@ -335,6 +342,7 @@ void TlsStream::end_with(std::string cause) {
 
 void TlsStream::close() {
   std::ignore = wire_bytes_sent();  // Notes the total while the socket can still tell it.
+  if (paced_ && open_ && socket_.is_open()) segment_size_->note_end(segment_bytes_, flight_of(socket_.native_handle()));
   closed_ = true;
   events_.reset();
   on_handshake_ = nullptr;

@@ -8,6 +8,7 @@
 
 #include "io/issued_keys.h"
 #include "io/resend_guard.h"
+#include "io/segment_size.h"
 #include "io/tls_context.h"
 #include "io/tls_engine.h"
 
@@ -20,7 +21,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
 
   /// The client's end, which connects once started.
   TlsStream(Tcp::socket unopened, const TlsContext& context, const Member& collector, Role own_role,
-            std::shared_ptr<ReplacedKeys> replaced);
+            std::shared_ptr<ReplacedKeys> replaced, std::shared_ptr<SegmentSize> segment_size);
   /// The server's end.
   TlsStream(Tcp::socket accepted, std::unique_ptr<TlsEngine> tls, std::shared_ptr<ReplacedKeys> replaced);
 
@@ -79,6 +80,8 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   Tcp::socket socket_;
   std::unique_ptr<TlsEngine> tls_;
   std::shared_ptr<ReplacedKeys> replaced_;
+  std::shared_ptr<SegmentSize> segment_size_;  // Set at the client's end.
+  int segment_bytes_ = 0;
   boost::asio::steady_timer timer_;  // For the handshake's deadline, and then the checks of the peer's key.
   std::optional<Endpoint> target_;   // Set at the client's end.
   std::function<void(Result<>)> on_handshake_;

@@ -152,16 +152,17 @@ void raise_open_file_limit() {
 class TlsTransport final : public Transport {
  public:
   TlsTransport(EventLoop& loop, SideLoops sides, TlsContextSource contexts, const std::filesystem::path& secrets,
-               Role role)
+               Role role, std::shared_ptr<SegmentSize> segment_size)
       : loop_(loop),
         sides_(sides),
         contexts_(std::move(contexts)),
         replaced_(std::make_shared<ReplacedKeys>(secrets)),
-        role_(role) {}
+        role_(role),
+        segment_size_(std::move(segment_size)) {}
 
   std::unique_ptr<Connection> connect(const Member& collector) override {
     auto stream = std::make_shared<TlsStream>(Tcp::socket(sides_.collectors->context()), contexts_.current(), collector,
-                                              role_, replaced_);
+                                              role_, replaced_, segment_size_);
     return connection_of(std::move(stream), loop_, *sides_.collectors);
   }
 
@@ -181,13 +182,15 @@ class TlsTransport final : public Transport {
   std::shared_ptr<ReplacedKeys> replaced_;
   std::shared_ptr<Banner> banner_ = std::make_shared<Banner>();
   Role role_;
+  std::shared_ptr<SegmentSize> segment_size_;
   std::vector<std::shared_ptr<Listener>> listeners_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<Transport>> open_tls_transport(EventLoop& loop, const std::filesystem::path& secrets,
-                                                      const Identity& self, SideLoops sides, Dates own_dates) {
+                                                      const Identity& self, SideLoops sides, Dates own_dates,
+                                                      std::shared_ptr<SegmentSize> segment_size) {
   const Credentials credentials = credentials_of(secrets, self);
   auto contexts = TlsContextSource::open(credentials, own_dates);
   SOJOURN_TRY(contexts);
@@ -198,7 +201,7 @@ Result<std::unique_ptr<Transport>> open_tls_transport(EventLoop& loop, const std
   SOJOURN_TRY(check_issued_keys(secrets));
   for (EventLoop** side : {&sides.handshakes, &sides.probes, &sides.collectors})
     *side = *side != nullptr ? *side : &loop;
-  return std::make_unique<TlsTransport>(loop, sides, std::move(*contexts), secrets, self.role);
+  return std::make_unique<TlsTransport>(loop, sides, std::move(*contexts), secrets, self.role, std::move(segment_size));
 }
 
 }  // namespace sojourn::io

@@ -3,6 +3,7 @@
 #include "io/certificate.h"
 #include "io/event_loop.h"
 #include "io/secrets.h"
+#include "io/segment_size.h"
 
 namespace sojourn::io {
 
@@ -16,9 +17,8 @@ struct SideLoops {
 
 /// Mutual TLS over TCP. Refuses credentials that are unreadable, expired or not those of `self`. With `own_dates`
 /// ignored, it opens with expired ones, and peers refuse it until they are renewed.
-[[nodiscard]] Result<std::unique_ptr<Transport>> open_tls_transport(EventLoop& loop,
-                                                                    const std::filesystem::path& secrets,
-                                                                    const Identity& self, SideLoops sides = {},
-                                                                    Dates own_dates = Dates::checked);
+[[nodiscard]] Result<std::unique_ptr<Transport>> open_tls_transport(
+    EventLoop& loop, const std::filesystem::path& secrets, const Identity& self, SideLoops sides = {},
+    Dates own_dates = Dates::checked, std::shared_ptr<SegmentSize> segment_size = std::make_shared<SegmentSize>());
 
 }  // namespace sojourn::io

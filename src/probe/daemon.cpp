@@ -95,7 +95,9 @@ Result<> run_daemon(DaemonSettings settings) {
   SOJOURN_TRY(check_settings(probe));
   io::EventLoop loop(1);
   const Identity self{Role::probe, probe.name};
-  const auto transport = io::open_tls_transport(loop, settings.secrets, self, {}, io::Dates::ignored);
+  const auto segment_size = std::make_shared<io::SegmentSize>();
+  probe.link_warning = std::bind_front(&io::SegmentSize::warning, segment_size);
+  const auto transport = io::open_tls_transport(loop, settings.secrets, self, {}, io::Dates::ignored, segment_size);
   SOJOURN_TRY(transport);
   const auto secret = io::load_hash_secret(settings.secrets);
   SOJOURN_TRY(secret);

@@ -384,6 +384,7 @@ class Probe::State {
     };
     keep(handover_.with_sealer([](Sealer& sealer) { return sealer.take_warnings(); }), frame_warning_life);
     keep(handover_.with_sealer([](const Sealer& sealer) { return sealer.misplaced_subnets(); }), 0ns);
+    if (auto warning = settings_.link_warning()) keep({std::move(*warning)}, 0ns);
     std::erase_if(warnings_until_, [&](const auto& entry) { return entry.second < now; });
   }
 

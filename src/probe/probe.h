@@ -20,6 +20,8 @@ struct ProbeSettings {
   std::optional<Nanos> file_begins;  ///< As in SpoolSettings.
   Levels levels = levels_of_this_release();
   bool may_use_thread = false;  ///< As in SealerSettings.
+  /// What the transport has found wrong with the way to the collectors.
+  std::function<std::optional<std::string>()> link_warning = [] { return std::nullopt; };
 };
 
 [[nodiscard]] Result<> check_settings(const ProbeSettings& settings);
