@@ -21,6 +21,8 @@ constexpr size_t most_connections = 64;
 /// Well within the time that an administrator waits for a reply.
 constexpr Nanos saving_patience = 2s;
 constexpr Nanos saving_poll = 10ms;
+/// Longer than a restart of the process, and short enough that rows are still on time.
+constexpr Nanos down_after = 3s;
 constexpr Nanos needs_patience = 1s;
 /// Until etcd has taken a revision, input goes on being deleted by the old one's reach.
 constexpr Second slow_etcd_seconds = 10;
@@ -455,6 +457,7 @@ std::vector<Candidate> Steward::candidates() const {
       // By its own view alone, each end of a broken link would keep replacing the other.
       const bool absent = is_away_since(*peer, peers_, loop_.steady_now() - absent_after);
       candidates.push_back({peer->name, seat.leaving, peer->reachable, absent, peer->condition.settled()});
+      candidates.back().is_down = is_away_since(*peer, peers_, loop_.steady_now() - down_after);
       candidates.back().gone = is_gone(*peer, peers_, agreement_.charter(), loop_.steady_now());
     }
     candidates.back().disk_fails = (peer != nullptr ? peer->condition : peers_.condition()).disk_fails;

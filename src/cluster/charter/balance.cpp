@@ -26,6 +26,7 @@ class Planner {
     for (Shard shard = 0; shard < shard_count; ++shard) {
       second_the_survivor(shard);
       if (!moves_.contains(shard)) replace_the_gone(shard);
+      if (!moves_.contains(shard)) replace_one_of_two_down(shard);
       if (!moves_.contains(shard)) hasten_spreading(shard);
     }
     if (!moves_.empty()) return std::move(moves_);
@@ -99,6 +100,29 @@ class Planner {
     replicas.erase(gone);
     if (newcomer) replicas.push_back(*newcomer);
     move(shard, std::move(replicas));
+  }
+
+  /// Every batch has a part for every shard, so one shard with two replicas down would stop them all. A newcomer takes
+  /// the place of one. It is not intact until it has caught up with the other, which stays, and so has whatever only
+  /// those two saved. The survivor must be settled, or a third failure would take that one's place too.
+  void replace_one_of_two_down(Shard shard) {
+    const Replicas& replicas = records_[shard].placement.replicas;
+    const auto survivor = std::ranges::find_if(replicas, [&](const auto& name) { return settled(name, shard); });
+    const auto down = std::ranges::count_if(replicas, [this](const auto& name) { return of(name).is_down; });
+    const auto in_reach = std::ranges::count_if(loads_, [](const auto& one) { return one.second.candidate.reachable; });
+    // The two sides of a cut would take the shard from each other.
+    if (survivor == replicas.end() || std::cmp_less(down, Quorum::copies) || 2 * in_reach <= std::ssize(loads_)) return;
+    for (const std::string& going : without(replicas, *survivor)) {
+      const auto newcomer = stand_in_for(replicas, going);
+      if (!newcomer) continue;
+      Replicas next = without(replicas, going);
+      const auto adds_one = [&](const std::string& name) {
+        return name != *survivor && adds_a_zone(name, {*survivor});
+      };
+      if (!adds_one(*newcomer) && std::ranges::any_of(next, adds_one)) continue;
+      next.push_back(*newcomer);
+      return move(shard, std::move(next));
+    }
   }
 
   /// A shard that has yet to spread over three zones cannot save without the replica that is alone in its zone, and

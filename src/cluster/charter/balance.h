@@ -19,13 +19,14 @@ struct Candidate {
   std::string zone;
   bool awaited = false;  ///< It went with its whole zone, so it keeps its shards even if it is absent.
   bool disk_fails = false;
+  bool is_down = false;  ///< No collector in reach has reached it for some seconds.
 
   [[nodiscard]] bool takes_copies() const { return reachable && !disk_fails; }
 };
 
 /// The next step for some shards. A step swaps, adds or drops one replica, or reorders them, and only if every replica
-/// that stays is settled, or if the shard cannot save and gives up no copy by it. Only a removal can leave a shard in
-/// fewer zones.
+/// that stays is settled, or if the shard cannot save and gives up no copy by it, since a replica that has left keeps
+/// its own. Only a removal can leave a shard in fewer zones.
 [[nodiscard]] std::map<Shard, Placement> plan_moves(const ShardRecords& records, std::span<const Candidate> candidates);
 
 }  // namespace sojourn::cluster
