@@ -59,6 +59,7 @@ void MarginGauge::describe_shards(Margin& margin, std::span<const CollectorView>
   }
   size_t short_of_a_copy = 0;
   size_t short_of_etcd = 0;
+  size_t short_of_speed = 0;
   for (Shard shard = 0; shard < shard_count; ++shard) {
     const std::vector<std::string>& replicas = shards_[shard].names;
     if (replicas.empty()) continue;
@@ -72,7 +73,11 @@ void MarginGauge::describe_shards(Margin& margin, std::span<const CollectorView>
     // Any replica can hold a copy, but only one that reaches etcd can commit.
     const auto commits = [&](const std::string& name) { return !cut_off.contains(name); };
     const int spare = std::min(by_copies, static_cast<int>(std::ranges::count_if(sound, commits)) - 1);
-    margin.collectors = std::min(margin.collectors.value_or(spare), spare);
+    std::vector<std::string> quick = sound;
+    std::erase_if(quick, [this](const std::string& name) { return slow_.contains(name); });
+    const int in_time = std::min(spare, std::max(Quorum::to_spare(seats_, replicas, quick), 0));
+    margin.collectors = std::min(margin.collectors.value_or(in_time), in_time);
+    short_of_speed += in_time < spare ? 1 : 0;
     short_of_a_copy += sound != replicas ? 1 : 0;
     short_of_etcd += spare < by_copies ? 1 : 0;
     if (sound != replicas || spare < by_copies) margin.shards_short_of_copies.push_back(shard);
@@ -81,6 +86,10 @@ void MarginGauge::describe_shards(Margin& margin, std::span<const CollectorView>
   if (short_of_a_copy > 0) {
     margin.problems.push_back(fmt::format("finds {} of {} shards short of a copy, on {}; {}", short_of_a_copy,
                                           shard_count, fmt::join(lacking, ", "), prospect));
+  }
+  if (short_of_speed > 0) {
+    margin.problems.push_back(fmt::format("finds {} shards with a copy on a slow disk, on {}; {}", short_of_speed,
+                                          fmt::join(slow_, ", "), prospect));
   }
   if (short_of_etcd > 0) {
     margin.problems.push_back(fmt::format("finds that too few replicas of {} shards reach etcd, which {} cannot; {}",

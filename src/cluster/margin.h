@@ -14,6 +14,8 @@ using SoundCopies = std::map<std::string, ShardSet>;
 class MarginGauge {
  public:
   void note_etcd(std::vector<EtcdMember> members) { etcd_ = std::move(members); }
+  /// Those collectors still make copies, but not soon enough to be one of the last two.
+  void note_slow_disks(std::set<std::string> collectors) { slow_ = std::move(collectors); }
   /// Call at least once a second. `now` is on the steady clock.
   void note_copies(std::span<const Seat> seats, const ShardRecords& records, const SoundCopies& sound, Nanos now);
   /// Reads `collectors`, fills in `margin` and `etcd_members`, and adds to `problems`.
@@ -29,6 +31,7 @@ class MarginGauge {
   void describe_shards(Margin& margin, std::span<const CollectorView> collectors) const;
 
   std::vector<EtcdMember> etcd_;
+  std::set<std::string> slow_;
   std::vector<Seat> seats_;
   std::array<Replicas, shard_count> shards_;
   Nanos now_{};

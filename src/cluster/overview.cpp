@@ -127,6 +127,12 @@ void Overview::count_copies() {
     }
     counted.push_back(peer);
   }
+  std::set<std::string> slow;
+  if (the_.intake.disk_slowness()) slow.insert(the_.agreement.self());
+  for (const Peer* peer : counted) {
+    if (peer->condition.disk_is_slow.value) slow.insert(peer->name);
+  }
+  margin_.note_slow_disks(std::move(slow));
   margin_.note_copies(the_.agreement.charter().seats, the_.agreement.records(), sound, the_.loop.steady_now());
 }
 
@@ -207,6 +213,8 @@ Digest Overview::digest(RangeSet multicast_seconds) const {
   std::ranges::move(the_.succession.problems(), std::back_inserter(problems));
   if (certificate_warning_) problems.push_back("warns that " + *certificate_warning_);
   if (the_.intake.disk_problem()) problems.push_back("cannot save input: " + the_.intake.disk_problem()->message);
+  if (const auto took = the_.intake.disk_slowness())
+    problems.push_back(fmt::format("has a slow disk, which takes {} ms to save; check or replace it", *took / 1ms));
   if (the_.chains.disk_problem()) problems.push_back("cannot save results: " + the_.chains.disk_problem()->message);
   for (const Peer* peer : the_.peers.all()) {
     if (!peer->reachable)

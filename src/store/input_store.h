@@ -68,6 +68,11 @@ class InputStore {
   [[nodiscard]] virtual Room room_for_backlog() const = 0;
   /// The bytes of the reserve that sites which are back from an outage may use to be live. Does not block.
   [[nodiscard]] virtual uint64_t room_for_returning_sites() const = 0;
+  /// What input may still take before the disk is near its reserve. Does not block.
+  [[nodiscard]] virtual uint64_t room_until_filling() const = 0;
+  /// The room that live input needs for good, with its reserve. Neither a burst nor input that waits adds to it. Does
+  /// not block.
+  [[nodiscard]] virtual uint64_t working_room() const = 0;
   /// Does not block.
   [[nodiscard]] virtual uint64_t stored_bytes() const = 0;
 };

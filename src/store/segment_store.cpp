@@ -6,7 +6,9 @@
 #include <algorithm>
 #include <atomic>
 #include <charconv>
+#include <deque>
 #include <mutex>
+#include <numeric>
 #include <ranges>
 
 #include "store/recent_labels.h"
@@ -33,6 +35,8 @@ constexpr uint64_t sweeps_per_aging = 7;
 constexpr uint64_t sealed_at_age = 3;
 /// Input whose rows are 10 s late lives nearly this long. Rewriting it just before it goes would add to the overload.
 constexpr uint64_t thinned_at_age = 40;
+/// Input whose rows are on time lives about this long.
+constexpr uint64_t live_to_age = 24;
 constexpr uint64_t unread_kept_to_age = 6 * 3600;  // As long as a verdict waits for missing input.
 constexpr size_t most_weighed_per_sweep = 32;
 constexpr size_t most_thinned_per_sweep = 2;  // Or, on a disk that is nearly full, as many bytes as those can have.
@@ -161,6 +165,7 @@ class SegmentStore final : public InputStore {
         if (aging && segment->index && segment->index->partly_unread()) segment->index = nullptr;
       }
       close_unused();
+      measure_working_room();
     }
     if (aging) recent_.age();
     std::vector<SegmentPtr> old;
@@ -183,6 +188,8 @@ class SegmentStore final : public InputStore {
   [[nodiscard]] bool is_filling() const override { return is_filling_; }
   [[nodiscard]] Room room_for_backlog() const override { return room_for_backlog_; }
   [[nodiscard]] uint64_t room_for_returning_sites() const override { return room_for_returning_sites_; }
+  [[nodiscard]] uint64_t room_until_filling() const override { return room_until_filling_; }
+  [[nodiscard]] uint64_t working_room() const override { return working_room_; }
   [[nodiscard]] uint64_t stored_bytes() const override { return stored_bytes_; }
 
  private:
@@ -206,6 +213,7 @@ class SegmentStore final : public InputStore {
 
     const std::scoped_lock lock(mutex_);
     stored_bytes_ += active->file->size() - active->bytes;
+    if (&active == &live_) live_bytes_ += active->file->size() - active->bytes;
     active->note(std::span(*entries).first(synced ? entries->size() : 0));
     active->last_append = appends_;
     active->owes_footer = synced.has_value();
@@ -237,11 +245,26 @@ class SegmentStore final : public InputStore {
     return bytes;
   }
 
+  void measure_working_room() {
+    const uint64_t appended = std::exchange(live_bytes_, 0);
+    // Input that is being refused would need as much as before.
+    if (room_ != Room::plenty) return;
+    recent_live_bytes_.pop_front();
+    recent_live_bytes_.push_back(appended);
+    const auto middle = recent_live_bytes_.begin() + live_to_age;
+    const uint64_t steady = std::min(std::accumulate(recent_live_bytes_.begin(), middle, uint64_t{0}),
+                                     std::accumulate(middle, recent_live_bytes_.end(), uint64_t{0}));
+    // As much again must be free, or the disk counts as filling. The rest allows for files that are about to go.
+    working_room_ = steady + std::min(2 * steady, 2 * largest_reserve_bytes);
+  }
+
   Room measure_room() {
     const uint64_t free = disk_.free_bytes();
     const uint64_t reserve = std::min(largest_reserve_bytes, (free + stored_bytes_) / 3);
     segment_bytes_ = std::clamp(reserve / segments_in_reserve, least_segment_bytes, largest_segment_bytes);
     is_filling_ = free <= reserve + reserve / 2;
+    const uint64_t kept_free = std::min(largest_reserve_bytes * 3 / 2, (free + stored_bytes_) / 2);
+    room_until_filling_ = free - std::min(free, kept_free);
     room_for_backlog_ = free > reserve           ? Room::plenty
                         : free > reserve * 7 / 8 ? Room::for_late_input
                         : free > reserve / 4     ? Room::for_oldest_input
@@ -416,6 +439,8 @@ class SegmentStore final : public InputStore {
   std::atomic<Room> room_ = Room::plenty;
   std::atomic<Room> room_for_backlog_ = Room::plenty;
   std::atomic<uint64_t> room_for_returning_sites_ = 0;
+  std::atomic<uint64_t> room_until_filling_ = 0;
+  std::atomic<uint64_t> working_room_ = 0;
   std::atomic<bool> is_filling_ = false;  // It is near its reserve, or in it.
 
   std::mutex write_mutex_;  // Taken first. Guards the next three.
@@ -430,6 +455,8 @@ class SegmentStore final : public InputStore {
   uint64_t sweeps_ = 0;
   uint64_t uses_ = 0;
   std::vector<SegmentPtr> segments_;
+  uint64_t live_bytes_ = 0;                                                         // Appended since the last sweep,
+  std::deque<uint64_t> recent_live_bytes_ = std::deque<uint64_t>(2 * live_to_age);  // and between earlier ones.
 };
 
 }  // namespace

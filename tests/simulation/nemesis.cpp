@@ -188,6 +188,12 @@ void Nemesis::strike(Trouble trouble) {
         if (probe.tap().site < 2) cut_off(probe, stage_.plan.faults_end - world_.now());
       }
       return;
+    case Trouble::two_down:
+      // At once, so that some batches and blocks are only on those two.
+      for (int victims = 0; victims < 2; ++victims) {
+        if (CollectorMachine& machine = dice_.pick(collectors_); !machine.switched_off) crash(machine, dice_.one_in(2));
+      }
+      return;
     case Trouble::bare_folders:
       return unmount_disks(nullptr);
     case Trouble::member_change:
@@ -236,6 +242,8 @@ void Nemesis::strike_collector(Trouble trouble, CollectorMachine& machine) {
     case Trouble::full_disk:
     case Trouble::failing_reads:
       return ail_disk(trouble, machine);
+    case Trouble::slow_disk:
+      return cast(name + "'s disk is slow", [&machine] { machine.ailments.delay_of(Pool::disk) = 2s; });
     case Trouble::waiting_rows_damaged:
       if (!machine.disk().damage_unnamed(world_.random())) return;
       ++stage_.outcome.counts["waiting rows damaged"];

@@ -273,6 +273,20 @@ Plan draw_no_etcd(Dice& dice) {
   return plan;
 }
 
+Plan draw_sick_parts(Dice& dice) {
+  using enum Trouble;
+  Plan plan{.mode = Mode::sick, .founders = dice.choose({5, 5, 6})};
+  plan.zones = plan.founders == 6 ? 3 : 0;
+  plan.armed = draw_some(dice, {slow_disk, collector_crash, isolation, collector_link_cut, old_disk, empty_disk,
+                                late_swaps, probe_cut, probe_disk_lost, retirement});
+  plan.armed.push_back(two_down);
+  plan.mean_gap = dice.choose<Nanos>({2s, 5s});
+  plan.longest_spell = 20s;
+  plan.faults_begin = fakes::World::start + 5s;
+  plan.faults_end = plan.faults_begin + dice.between(20s, 40s);
+  return plan;
+}
+
 /// A rewrite must halve the input, so the hub's own traffic is most of it.
 void add_busy_hub(emulator::Scenario& scenario) {
   scenario.sites.count = 4;
@@ -342,6 +356,7 @@ Plan draw_plan(Dice dice, Mode mode, const std::vector<Trouble>& chosen) {
               : mode == Mode::waiting  ? draw_waiting(dice)
               : mode == Mode::growing  ? draw_growing(dice)
               : mode == Mode::no_etcd  ? draw_no_etcd(dice)
+              : mode == Mode::sick     ? draw_sick_parts(dice)
               : mode == Mode::wide     ? draw_wide(dice)
               : mode == Mode::upgrade  ? draw_upgrade(dice)
               : mode == Mode::skewed   ? draw_skewed_collectors(dice)

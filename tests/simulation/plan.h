@@ -20,7 +20,9 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Trouble, uint8_t,
     // Only `waiting` draws this.
     ends_away,
     // Only `no_etcd` draws these.
-    etcd_stays_away, waiting_rows_damaged)
+    etcd_stays_away, waiting_rows_damaged,
+    // Only `sick` draws these.
+    two_down, slow_disk)
 // clang-format on
 
 /// `single`: one collector suffers at a time, and every second must be final in time throughout.
@@ -40,8 +42,9 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Trouble, uint8_t,
 /// `waiting`: both ends of a path are cut off for minutes, while its hub reports and has traffic of its own.
 /// `growing`: six collectors measure two sites, so some have no lane. After the faults, two more sites are added.
 /// `no_etcd`: settled rows wait in files for most of the run, while collectors, disks and probes suffer.
+/// `sick`: two of five or six collectors are down at once, and disks stay slow, long enough for shards to move.
 BOOST_DEFINE_FIXED_ENUM_CLASS(Mode, uint8_t, mixed, single, overload, skewed, disaster, split, restore, upkeep, aged,
-                              expiring, zones, uneven, wide, upgrade, routes, waiting, growing, no_etcd)
+                              expiring, zones, uneven, wide, upgrade, routes, waiting, growing, no_etcd, sick)
 
 /// Unlike the standard distributions, it draws alike in every library. Each part of a run has dice of its own, so that
 /// a seed keeps most of its faults when the product changes.

@@ -59,6 +59,12 @@ TEST_F(Simulation, JudgesAgainTheWaitingRowsThatWereDamaged) {
   EXPECT_GT(totals["waiting rows damaged"], 0);
 }
 
+TEST_F(Simulation, KeepsEveryPromiseThroughSecondFailures) { expect_promises_kept(seeds / 20 + 1, {}, Mode::sick); }
+
+TEST_F(Simulation, IsNeverLateWhileOneDiskIsSlow) {
+  expect_promises_kept(seeds / 40 + 1, {Trouble::slow_disk}, Mode::single);
+}
+
 TEST_F(Simulation, IsNeverLateUnderOneFault) { expect_promises_kept(seeds / 4, {}, Mode::single); }
 
 TEST_F(Simulation, IsNeverLateWhileOneZoneSuffers) { expect_promises_kept(seeds / 12, {}, Mode::zones); }

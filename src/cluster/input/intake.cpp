@@ -155,6 +155,14 @@ bool Intake::is_short_of_disks() const {
   return with_quorum(takes_input) != all_shards && can_make_copies();
 }
 
+bool Intake::is_running_out_of_room() const {
+  const auto has_room = [this](const Peer* peer) {
+    const Condition& condition = peer != nullptr ? peer->condition : peers_.condition();
+    return condition.disk_fills.value || condition.disk_fails ? 0 : all_shards;
+  };
+  return with_quorum(has_room) != all_shards && can_make_copies();
+}
+
 bool Intake::is_out_of_turn(Slot slot, Slot offered) const {
   // Or quick probes would use up the last room before slow ones had sent what lets the oldest input go.
   if (is_short_of_disks()) return slot - lead_on_full_disks > oldest_offered();
@@ -383,13 +391,18 @@ void Intake::flush() {
     return;
   }
   writing_ = true;
-  queue_bytes_ = 0;
   flush_.set_spacing(std::max<Nanos>(least_sync_spacing, sync_spacing_per_peer * peers_.all().size()));
   const auto parcels = std::make_shared<const std::vector<store::Parcel>>(std::exchange(queue_, {}));
   loop_.compute(
-      Pool::disk, [this, parcels] { return store_.append(*parcels); },
-      [this, parcels, started = loop_.steady_now(),
-       callers = std::exchange(queue_callers_, {})](const Result<>& outcome) {
+      Pool::disk,  // It is timed off the loop, whose own delays are not the disk's.
+      [this, parcels] {
+        Result<> outcome = store_.append(*parcels);
+        return std::pair(std::move(outcome), loop_.steady_now());
+      },
+      [this, parcels, started = loop_.steady_now(), bytes = std::exchange(queue_bytes_, 0),
+       callers = std::exchange(queue_callers_, {})](const std::pair<Result<>, Nanos>& written) {
+        const auto& [outcome, ended] = written;
+        pace_.note(ended - started, bytes, loop_.steady_now());
         if (const Nanos took = loop_.steady_now() - started; took > slow_write)
           spdlog::warn("the disk took {} ms to save {} batches", took / 1ms, parcels->size());
         note_written(*parcels, outcome);

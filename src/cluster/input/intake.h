@@ -2,6 +2,7 @@
 // receives it sends each replica its part, and acknowledges once the replicas' notices show two disks for every shard.
 #pragma once
 
+#include "cluster/input/disk_pace.h"
 #include "cluster/input/ledger.h"
 #include "cluster/schedule/scheduler.h"
 
@@ -45,7 +46,9 @@ class Intake {
   [[nodiscard]] bool can_make_copies() const;
   /// Enough replicas are in reach, but too few of them have a disk that takes new input.
   [[nodiscard]] bool is_short_of_disks() const;
-  /// That is so, and this disk is sound but down to its reserve.
+  /// The same would soon hold, since too many disks are near their reserves.
+  [[nodiscard]] bool is_running_out_of_room() const;
+  /// It is short of disks, and this one is sound but down to its reserve.
   [[nodiscard]] bool awaits_room() const {
     const store::Room room = store_.room();
     return !write_error_ && room != store::Room::plenty && room != store::Room::none && is_short_of_disks();
@@ -76,6 +79,9 @@ class Intake {
   [[nodiscard]] uint64_t appends() const { return appends_; }
   /// Why new input cannot be saved here, if it cannot.
   [[nodiscard]] std::optional<Error> disk_problem() const;
+  /// While this disk is slow: how long it takes to save.
+  [[nodiscard]] std::optional<Nanos> disk_slowness() const { return pace_.slowness(loop_.steady_now()); }
+  [[nodiscard]] bool disk_fills() const { return store_.is_filling(); }
   [[nodiscard]] const Counters& counters() const { return counters_; }
 
   Signal on_input;  ///< This or a peer's inventory has changed.
@@ -159,6 +165,7 @@ class Intake {
   Slot newest_slot_ = earliest_slot;  // On this disk.
   Nanos newest_slot_at_;
   std::optional<Error> write_error_;
+  DiskPace pace_;
   Counters counters_;
   Timer gathering_;  // While the other collectors' groups of the same beat arrive.
   Nanos gathered_at_{};

@@ -5,6 +5,8 @@
 
 namespace sojourn::cluster {
 
+/// Input that has not come is waited for this long, if the disks have room for what waits with it.
+inline constexpr Nanos longest_absence = 6h;
 /// A probe that has been taken out of the network file is given up once it has been silent for this long.
 inline constexpr Nanos removed_silence = 30s;
 
@@ -41,6 +43,8 @@ class Roll {
   /// The origins of the data folders with which it has just been heard.
   [[nodiscard]] boost::container::small_vector<uint64_t, 2> origins_in_touch(config::ProbeId probe) const;
 
+  /// For how long no collector has been known to hear it.
+  [[nodiscard]] Nanos silence_of(config::ProbeId probe) const { return loop_.steady_now() - last_heard(probe); }
   /// Since when the probe has counted as retired: it is silent, and was retired or taken out of the network file.
   [[nodiscard]] std::optional<Nanos> retired_since(config::ProbeId probe) const;
   /// The slots that have been waited for too long, and that the probe does not offer.
@@ -51,7 +55,8 @@ class Roll {
   /// How many of those probes have yet to deliver an earlier slot than this.
   [[nodiscard]] size_t probes_offering_before(Slot slot) const;
 
-  void note_waits(std::vector<Wait>& waits, Nanos running_for, const RangeSet& needed);
+  /// While it `is_short_of_room`, the oldest waits are given up early, a minute of them at a time.
+  void note_waits(std::vector<Wait>& waits, Nanos running_for, const RangeSet& needed, bool is_short_of_room = false);
 
  private:
   /// When this collector learned of it, and the first version of the charter that has it.
@@ -81,6 +86,8 @@ class Roll {
   std::map<config::ProbeId, Retirement> retired_;
   bool amending_ = false;
   RangeSet overdue_;
+  std::optional<Nanos> cut_short_through_;  // Waits that began by then, in running time, are over.
+  Nanos next_cut_{};
 };
 
 }  // namespace sojourn::cluster

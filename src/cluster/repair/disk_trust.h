@@ -18,7 +18,7 @@ class DiskTrust {
 
   /// Call several times a second.
   void review();
-  /// Fills in `intact`, `whole`, `able`, `live`, `disk_fails` and `misses_the_gone`.
+  /// Fills in `intact`, `whole`, `able`, `live`, `misses_the_gone` and the state of the disk. It reads `commits`.
   void describe(Condition& condition);
 
   Signal on_doubt;

@@ -169,7 +169,7 @@ void DiskUpkeep::keep() {
       input_to_keep(*agreement.atlas(), the_.intake, the_.chains, the_.peers.wall_now()));
   const bool tidying = knows_its_shards();
   if (tidying) the_.intake.prune(needs->any);
-  if (tidying) the_.roll.note_waits(memory_.waits, memory_.running_for, needs->any);
+  if (tidying) the_.roll.note_waits(memory_.waits, memory_.running_for, needs->any, must_shorten_waits());
   for (Shard shard = 0; shard < shard_count; ++shard) memory_.records[shard] = agreement.records()[shard];
   memory_.intact = the_.roles.disk_trust().undoubted(memory_.intact) | the_.peers.condition().intact;
   memory_.losses_before = the_.roles.loss_mark().level_before();
@@ -214,6 +214,7 @@ void DiskUpkeep::keep() {
                             "has a disk that was put back in time, and helps to make nothing final in a shard until it "
                             "has heard the other replicas; start or replace those that are down");
                       }
+                      forecast_room();
                       if (archive_problem_)
                         problems_.push_back("cannot roll up or expire results: " + archive_problem_->message);
                       the_.agreement.note_saving(outcome.saved.has_value());
@@ -225,6 +226,17 @@ void DiskUpkeep::keep() {
                       if (outcome.saved && generation > 0) the_.agreement.record_generation(generation);
                       keep_after(hurried_ ? hurried_period : period);
                     });
+}
+
+bool DiskUpkeep::must_shorten_waits() const {
+  return the_.agreement.can_commit() && the_.store.room() != store::Room::none && the_.intake.is_running_out_of_room();
+}
+
+void DiskUpkeep::forecast_room() {
+  forecast_.note(the_.store.stored_bytes(), the_.store.room_until_filling(), the_.loop.steady_now());
+  const std::optional<Nanos> full_in = the_.store.is_filling() ? 0ns : forecast_.full_in();
+  if (auto problem = full_in ? describe_filling(*full_in, the_.agreement, the_.roll) : std::nullopt)
+    problems_.push_back(std::move(*problem));
 }
 
 ShardSet DiskUpkeep::moved_shards() const {
@@ -292,7 +304,8 @@ void DiskUpkeep::maintain_archive() {
        budget = the_.roles.scheduler().budget_for_caches()] {
         the_.archive.limit_caches(budget);
         the_.archive.set_watches(history);
-        return the_.archive.maintain(now, retention, {followed.data(), followed.size()}, passing_bytes);
+        return the_.archive.maintain(now, retention, {followed.data(), followed.size()}, passing_bytes,
+                                     the_.store.working_room());
       },
       [this](const Result<>& outcome) {
         archive_problem_ = outcome ? std::nullopt : std::optional(outcome.error());

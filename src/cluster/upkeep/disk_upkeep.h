@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cluster/judging/shard_roles.h"
+#include "cluster/upkeep/room_forecast.h"
 
 namespace sojourn::cluster {
 
@@ -69,6 +70,9 @@ class DiskUpkeep {
   void hurry();
   void keep_after(Nanos delay);
   void keep();
+  /// Input that waits is about to leave no room for the paths that do not.
+  [[nodiscard]] bool must_shorten_waits() const;
+  void forecast_room();
   /// Those that are no longer held here, and whose replicas have caught up.
   [[nodiscard]] ShardSet moved_shards() const;
   void drop_moved_shards();
@@ -89,6 +93,7 @@ class DiskUpkeep {
   Nanos kept_at_{};
   Nanos current_until_{};  // By the last read of etcd.
   uint64_t free_bytes_ = 0;
+  RoomForecast forecast_;
   std::vector<std::string> problems_;
   std::optional<Error> archive_problem_;
 };

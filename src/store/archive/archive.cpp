@@ -55,7 +55,7 @@ struct Archive::State {
 
   void advance_clock(Nanos steady_now);
   void sweep_caches();
-  Result<bool> expire(const config::Retention& retention, uint64_t passing_bytes);
+  Result<bool> expire(const config::Retention& retention, uint64_t passing_bytes, uint64_t working_bytes);
   Result<> repair();
   Result<> seal();
   Result<> checkpoint_if_due();
@@ -157,11 +157,13 @@ void Archive::State::sweep_caches() {
   library.reader().drop_idle();
 }
 
-Result<bool> Archive::State::expire(const config::Retention& retention, uint64_t passing_bytes) {
+Result<bool> Archive::State::expire(const config::Retention& retention, uint64_t passing_bytes,
+                                    uint64_t working_bytes) {
   const uint64_t stored = stored_bytes();
-  const uint64_t cap = retention.disk_cap_bytes
-                           ? *retention.disk_cap_bytes
-                           : default_cap.follow(stored + passing_bytes + library.disk().free_bytes(), stored, clock);
+  const uint64_t cap =
+      retention.disk_cap_bytes
+          ? *retention.disk_cap_bytes
+          : default_cap.follow(stored + passing_bytes + library.disk().free_bytes(), stored, clock, working_bytes);
   // Pools cannot be written to a full disk, so there the two would wait for each other. The default cap ends such a
   // wait by falling, once the shortage has lasted. Above the cap, only pools that are sure to be made are waited for.
   const uint64_t free = library.disk().free_bytes();
@@ -489,13 +491,13 @@ results::Answer Archive::answer(const results::Query& query, std::span<const Sha
 }
 
 Result<> Archive::maintain(Nanos steady_now, const config::Retention& retention, std::span<const Shard> followed,
-                           uint64_t passing_bytes) {
+                           uint64_t passing_bytes, uint64_t working_bytes) {
   State& state = *state_;
   const std::lock_guard lock(state.upkeep);
   state.advance_clock(steady_now);
   state.sweep_caches();
   // Each runs even if an earlier one failed: on a full disk it is expiry that lets the others work again.
-  const auto over_cap = state.expire(retention, passing_bytes);
+  const auto over_cap = state.expire(retention, passing_bytes, working_bytes);
   state.over_cap = over_cap.value_or(true);
   state.library.try_those_aside(state.clock);
   for (const HistoryPtr& history : state.library.histories()) {

@@ -132,9 +132,11 @@ class Archive {
   /// Does a bounded amount of scrubbing, repairing, rolling up and expiring. Call about once a second. It may compute
   /// for much of that second, so keep it off the thread that stages blocks. Copying a roll-up costs far less than
   /// making it, so those of `followed` are left to another replica for a while, and wanted() asks for them.
-  /// `passing_bytes` of the disk hold what will go by itself, and count as free.
+  /// `passing_bytes` of the disk hold what will go by itself, and count as free. The default cap leaves `working_bytes`
+  /// for that.
   [[nodiscard]] Result<> maintain(Nanos steady_now, const config::Retention& retention,
-                                  std::span<const Shard> followed = {}, uint64_t passing_bytes = 0);
+                                  std::span<const Shard> followed = {}, uint64_t passing_bytes = 0,
+                                  uint64_t working_bytes = 0);
   /// Has maintain() keep what reports need for its watches and maintenance windows (pools.h), in new roll-ups and then
   /// in old ones. Waits for a maintain() that is under way.
   void set_watches(const config::History& history);

@@ -307,6 +307,15 @@ TEST_F(Faults, ALogIsNotRemovedWithBlocksThatTheirPageHasLost) {
   expect_same(replica, reference);
 }
 
+TEST(DefaultCap, LeavesInputItsRoomAtOnceButKeepsAQuarter) {
+  fakes::FakeDisk disk;
+  DefaultCap cap(disk);
+  EXPECT_EQ(cap.follow(1000, 0, 0, 100), 800U);
+  EXPECT_EQ(cap.follow(1000, 0, 1, 500), 500U);
+  EXPECT_EQ(cap.follow(1000, 0, 2, 5000), 200U);
+  EXPECT_EQ(cap.follow(10, 0, 3, 100), 800U);
+}
+
 TEST(DefaultCap, RisesAtOnceAndFallsAfterHoursEvenAcrossARestart) {
   constexpr uint64_t gib = 1 << 30;
   fakes::FakeDisk disk;

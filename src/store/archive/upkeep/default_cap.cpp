@@ -22,7 +22,7 @@ Result<uint64_t> load(Disk& disk) {
 
 }  // namespace
 
-uint64_t DefaultCap::follow(uint64_t room, uint64_t stored_bytes, Second now) {
+uint64_t DefaultCap::follow(uint64_t room, uint64_t stored_bytes, Second now, uint64_t working_bytes) {
   if (!cap_) {
     saved_ = load(disk_).value_or(0);
     cap_ = std::max(saved_, stored_bytes);
@@ -36,7 +36,9 @@ uint64_t DefaultCap::follow(uint64_t room, uint64_t stored_bytes, Second now) {
   }
   // A restart on a full disk must not end the wait.
   if ((cap < saved_ || cap - saved_ > cap / 100) && save_whole(disk_, file_name, pack(format, cap))) saved_ = cap;
-  return cap;
+  // The fifth that the cap leaves may be too little for input, and with no room for that nothing turns final.
+  const uint64_t lasting_room = cap / 4 * 5;
+  return std::clamp(lasting_room - std::min(lasting_room, working_bytes), cap / 4, cap);
 }
 
 }  // namespace sojourn::store

@@ -13,8 +13,9 @@ class DefaultCap {
  public:
   explicit DefaultCap(Disk& disk) : disk_(disk) {}
 
-  /// `room` is what the results take or could take. `now` is on the archive's clock. Call about once a second.
-  [[nodiscard]] uint64_t follow(uint64_t room, uint64_t stored_bytes, Second now);
+  /// `room` is what the results take or could take, and `working_bytes` of it are left for input. `now` is on the
+  /// archive's clock. Call about once a second.
+  [[nodiscard]] uint64_t follow(uint64_t room, uint64_t stored_bytes, Second now, uint64_t working_bytes = 0);
 
  private:
   Disk& disk_;

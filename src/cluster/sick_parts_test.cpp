@@ -1,0 +1,123 @@
+// Parts that are slow or nearly full, and second failures, must cost only what they hit.
+#include <gmock/gmock.h>
+
+#include "cluster/rig_test.h"
+
+namespace sojourn::cluster {
+namespace {
+
+using testing::Contains;
+using testing::ContainsRegex;
+using testing::IsEmpty;
+
+TEST(SlowDisk, IsNamedLeadsNothingAndIsNoSpareUntilItRecovers) {
+  Rig rig(1, 3, 3);
+  rig.all_go_live();
+  rig.world.run_for(5s);
+  rig.keep_reading();
+  rig.servers["c1"].host->set_pool_delay(Pool::disk, 2s);
+  rig.world.run_for(25s);
+  const Status status = rig.status("c2");
+  EXPECT_THAT(status.problems, Contains(ContainsRegex("^c1 has a slow disk")));
+  EXPECT_EQ(status.margin.collectors, 0);
+  EXPECT_EQ(status.collectors.at(0).shards_led, 0U);
+  EXPECT_LT(rig.worst_time_to_final, 10s);
+
+  rig.servers["c1"].host->set_pool_delay(Pool::disk, 2ms);
+  rig.world.run_for(25s);
+  EXPECT_THAT(rig.status("c2").problems, IsEmpty());
+  EXPECT_EQ(rig.status("c2").margin.collectors, 1);
+  EXPECT_EQ(rig.status("c2").collectors.at(0).shards_led, 16U);
+}
+
+TEST(SlowDisk, IsNamedWithinTenSecondsButNotForOneStall) {
+  DiskPace stalled;
+  stalled.note(20s, 0, 100s);
+  EXPECT_FALSE(stalled.slowness(100s));
+  DiskPace slow;
+  for (Nanos now = 100s; now < 105s; now += 600ms) slow.note(600ms, 1000, now);
+  EXPECT_EQ(slow.slowness(105s), 600ms);
+  EXPECT_FALSE(slow.slowness(125s));
+}
+
+void expect_to_go_on_without(Rig& rig, const std::vector<std::string>& victims) {
+  rig.all_go_live();
+  rig.world.run_for(5s);
+  rig.keep_reading();
+  const Second begin = rig.now();
+  for (const std::string& name : victims) rig.crash(name, true);
+  rig.world.run_for(30s);
+  EXPECT_LT(rig.unacknowledged(), 2 * rig.probes.size());
+  EXPECT_EQ(rig.fault_in("c1", begin, rig.now() - 4), "");
+  EXPECT_LT(rig.worst_time_to_final, 10s);
+  for (const std::string& name : victims) rig.start(name);
+  EXPECT_TRUE(rig.await_settled(60s));
+  EXPECT_EQ(rig.await_final(victims.front(), begin, rig.now(), 10s), "");
+}
+
+TEST(SecondFailure, OfFiveCollectorsStopsNoPath) {
+  Rig rig(1, 5, 5);
+  expect_to_go_on_without(rig, {"c2", "c4"});
+}
+
+TEST(SecondFailure, InAnotherZoneStopsNoPathWhicheverTrioItHits) {
+  for (const char* second : {"c3", "c6"}) {
+    Rig rig(1, 6, 5, 3);
+    expect_to_go_on_without(rig, {"c2", second});
+  }
+}
+
+TEST(SecondFailure, LeavesWhatOnlyThoseTwoSavedWaitingForThem) {
+  Rig rig(1, 5, 5);
+  rig.all_go_live();
+  rig.world.run_for(5s);
+  rig.keep_reading();
+  rig.crash("c5", true);
+  rig.probes["s0-h"].cut = true;
+  const Second begin = rig.now() + 1;
+  rig.world.run_for(10s);
+  for (const char* name : {"c3", "c4"}) rig.crash(name, true);
+  rig.start("c5");
+  rig.probes["s0-h"].cut = false;
+  rig.world.run_for(30s);
+  for (const char* name : {"c3", "c4"}) rig.start(name);
+  EXPECT_EQ(rig.await_final("c1", begin, rig.now(), 30s), "");
+}
+
+TEST(WaitingInput, IsForetoldToFillTheDisksAndThenGivesWayToOtherPaths) {
+  Rig rig(1, 3, 3);
+  rig.all_go_live();
+  rig.world.run_for(30s);
+  const Second cut = rig.now();
+  rig.probes["s0-h"].cut = rig.probes["s0-e"].cut = true;
+  rig.world.run_for(6min);
+  EXPECT_THAT(rig.status("c1").problems, IsEmpty());
+  for (auto& [name, server] : rig.servers) {
+    const CollectorView view = server.collector->self();
+    server.disk->set_capacity(server.disk->used_bytes() + 2 * view.input_bytes);
+  }
+  rig.world.run_for(5s);
+  EXPECT_THAT(rig.status("c1").problems,
+              Contains(ContainsRegex("^c2 will have a full disk in about [1-4] min, .* s0-e, s0-h;")));
+
+  const results::Query other_path{.src_site = "s1", .dst_site = "s2", .state = results::State::final};
+  for (int look = 0; look < 80; ++look) {
+    rig.world.run_for(5s);
+    results::Query lately = other_path;
+    lately.end = (lately.start = rig.now() - 10) + 1;
+    ASSERT_FALSE(rig.ask("c1", lately).rows.empty()) << look;
+  }
+  const results::Answer oldest = rig.ask(
+      "c1", {.start = cut + 10, .end = cut + 11, .src_site = "s1", .dst_site = "s0", .segment = match::Segment::wan});
+  ASSERT_FALSE(oldest.rows.empty());
+  EXPECT_EQ(oldest.rows[0].state, results::State::final);
+  EXPECT_EQ(oldest.rows[0].lost, 0U);
+  EXPECT_GT(oldest.rows[0].unknown, 0U);
+
+  // The last five minutes were still waited for.
+  rig.probes["s0-h"].cut = rig.probes["s0-e"].cut = false;
+  EXPECT_EQ(rig.await_final("c1", rig.now() - 290, rig.now(), 300s), "");
+}
+
+}  // namespace
+}  // namespace sojourn::cluster
