@@ -108,7 +108,9 @@ class Planner {
   void replace_one_of_two_down(Shard shard) {
     const Replicas& replicas = records_[shard].placement.replicas;
     const auto survivor = std::ranges::find_if(replicas, [&](const auto& name) { return settled(name, shard); });
-    const auto down = std::ranges::count_if(replicas, [this](const auto& name) { return of(name).is_down; });
+    // Nobody waits for long to catch up with one that is leaving.
+    const auto down =
+        std::ranges::count_if(replicas, [this](const auto& name) { return of(name).is_down && !of(name).leaving; });
     const auto in_reach = std::ranges::count_if(loads_, [](const auto& one) { return one.second.candidate.reachable; });
     // The two sides of a cut would take the shard from each other.
     if (survivor == replicas.end() || std::cmp_less(down, Quorum::copies) || 2 * in_reach <= std::ssize(loads_)) return;
