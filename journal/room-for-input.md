@@ -10,7 +10,7 @@ expire for a dead probe.
 The first version measured the young files. As the disk filled they were rewritten and no longer counted, so the cap rose just
 when it was needed. It now counts what is appended, and stands still while input is refused.
 
-## One dead probe filled the disks for all (B96)
+## One dead probe still fills the disks for all (B96)
 
 Its lanes' input is kept for 6 hours. Once that filled the disks, unrelated paths stopped, with no warning.
 
@@ -18,12 +18,15 @@ Its lanes' input is kept for 6 hours. Once that filled the disks, unrelated path
 |---|---|
 | Refuse only those lanes' parts | A part is a shard's, and one site's lanes are in most shards. A part that lacks a lane says that the tap saw nothing. |
 | Sample those lanes less | It only slows the filling. |
-| Only warn | Every path still stops if nobody acts. |
+| Cut the wait short | It was built, and taken out again. See below. |
 
-So the wait is cut short instead, by the rule that already ends it at 6 hours. When too few disks are clear of their reserve, the
-oldest minute is given up every 10 s, until they are. The status foretells this from the growth of the last 30 s, and names the
-silent probes.
+So the status foretells it from the growth of the last 30 s, and names the silent probes, which `retire` then frees. If nobody
+acts, every path still stops, and nothing is lost.
 
-**The price is real.** If the probe was only cut off, its spool for those seconds comes too late, and their rows stay unknown.
-Before, nothing was lost so long as it came back within the other probes' 6 hours of spool, but nothing was measured meanwhile.
-The newest 5 minutes are never given up, nor is anything that a probe in touch still offers, nor anything while etcd is away.
+**Cutting the wait short** is in the commit "Name slow disks, and keep room for input". When too few disks were clear of their
+reserve, it gave up the oldest minute every 10 s, by the rule that ends the wait at 6 hours, and always kept the newest 5 minutes.
+With a site dead and the disks nearly full, the other path was on time in all of 80 looks over 400 simulated seconds.
+
+But a collector cannot tell a dead probe from one that is cut off. That one's spool then comes too late, and rows that could
+have been right stay unknown for good. `Keeping.ABacklogThatWaitsForAnotherLeavesRoomForThat` failed on just that. A fault may cost
+time and never an answer, so the test stands. Only the operator knows that a probe is dead.

@@ -17,6 +17,6 @@ A model read each entry of [0.7.0's list](bugs/known-in-0.7.md) against its test
 | B91, B94 | No fix | A silent probe may hold packets that change those rows, as `Standby.*` shows. Missing input is waited for, and `retire` ends the wait. |
 | B92 | [No fix](bugs/B92.md) | A clock that is ahead gives the same captures as a later recording. |
 | B95 | [Fixed](bugs/B95.md) | It had three causes. |
-| B96 | No fix | Two copies need two disks, or two zones, with room. Probes spool. Input that waits for a silent probe [gives way](room-for-input.md) after 5 minutes. |
+| B96 | No fix | Two copies need two disks, or two zones, with room. Probes spool. |
 | B97 | [No fix for the reader](bugs/B97.md) | It cannot be told from its crowd. |
 | B100 | No fix | A probe cannot be made to forget a secret, and a machine cannot refuse a key that it has not been told of. |

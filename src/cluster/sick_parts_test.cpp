@@ -84,39 +84,24 @@ TEST(SecondFailure, LeavesWhatOnlyThoseTwoSavedWaitingForThem) {
   EXPECT_EQ(rig.await_final("c1", begin, rig.now(), 30s), "");
 }
 
-TEST(WaitingInput, IsForetoldToFillTheDisksAndThenGivesWayToOtherPaths) {
+TEST(WaitingInput, IsForetoldToFillTheDisksUntilItsProbesAreRetired) {
   Rig rig(1, 3, 3);
   rig.all_go_live();
   rig.world.run_for(30s);
-  const Second cut = rig.now();
   rig.probes["s0-h"].cut = rig.probes["s0-e"].cut = true;
-  rig.world.run_for(6min);
+  rig.world.run_for(2min);
   EXPECT_THAT(rig.status("c1").problems, IsEmpty());
   for (auto& [name, server] : rig.servers) {
     const CollectorView view = server.collector->self();
-    server.disk->set_capacity(server.disk->used_bytes() + 2 * view.input_bytes);
+    server.disk->set_capacity(server.disk->used_bytes() + 4 * view.input_bytes);
   }
   rig.world.run_for(5s);
   EXPECT_THAT(rig.status("c1").problems,
-              Contains(ContainsRegex("^c2 will have a full disk in about [1-4] min, .* s0-e, s0-h;")));
+              Contains(ContainsRegex("^c2 will have a full disk in about [3-9] min, .* s0-e, s0-h;")));
 
-  const results::Query other_path{.src_site = "s1", .dst_site = "s2", .state = results::State::final};
-  for (int look = 0; look < 80; ++look) {
-    rig.world.run_for(5s);
-    results::Query lately = other_path;
-    lately.end = (lately.start = rig.now() - 10) + 1;
-    ASSERT_FALSE(rig.ask("c1", lately).rows.empty()) << look;
-  }
-  const results::Answer oldest = rig.ask(
-      "c1", {.start = cut + 10, .end = cut + 11, .src_site = "s1", .dst_site = "s0", .segment = match::Segment::wan});
-  ASSERT_FALSE(oldest.rows.empty());
-  EXPECT_EQ(oldest.rows[0].state, results::State::final);
-  EXPECT_EQ(oldest.rows[0].lost, 0U);
-  EXPECT_GT(oldest.rows[0].unknown, 0U);
-
-  // The last five minutes were still waited for.
-  rig.probes["s0-h"].cut = rig.probes["s0-e"].cut = false;
-  EXPECT_EQ(rig.await_final("c1", rig.now() - 290, rig.now(), 300s), "");
+  for (const char* probe : {"s0-e", "s0-h"}) or_throw(rig.order(order::Retire{probe}));
+  rig.world.run_for(20s);
+  EXPECT_THAT(rig.status("c1").problems, IsEmpty());
 }
 
 }  // namespace

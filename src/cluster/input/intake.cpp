@@ -155,14 +155,6 @@ bool Intake::is_short_of_disks() const {
   return with_quorum(takes_input) != all_shards && can_make_copies();
 }
 
-bool Intake::is_running_out_of_room() const {
-  const auto has_room = [this](const Peer* peer) {
-    const Condition& condition = peer != nullptr ? peer->condition : peers_.condition();
-    return condition.disk_fills.value || condition.disk_fails ? 0 : all_shards;
-  };
-  return with_quorum(has_room) != all_shards && can_make_copies();
-}
-
 bool Intake::is_out_of_turn(Slot slot, Slot offered) const {
   // Or quick probes would use up the last room before slow ones had sent what lets the oldest input go.
   if (is_short_of_disks()) return slot - lead_on_full_disks > oldest_offered();

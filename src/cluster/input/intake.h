@@ -46,9 +46,7 @@ class Intake {
   [[nodiscard]] bool can_make_copies() const;
   /// Enough replicas are in reach, but too few of them have a disk that takes new input.
   [[nodiscard]] bool is_short_of_disks() const;
-  /// The same would soon hold, since too many disks are near their reserves.
-  [[nodiscard]] bool is_running_out_of_room() const;
-  /// It is short of disks, and this one is sound but down to its reserve.
+  /// That is so, and this disk is sound but down to its reserve.
   [[nodiscard]] bool awaits_room() const {
     const store::Room room = store_.room();
     return !write_error_ && room != store::Room::plenty && room != store::Room::none && is_short_of_disks();
@@ -81,7 +79,6 @@ class Intake {
   [[nodiscard]] std::optional<Error> disk_problem() const;
   /// While this disk is slow: how long it takes to save.
   [[nodiscard]] std::optional<Nanos> disk_slowness() const { return pace_.slowness(loop_.steady_now()); }
-  [[nodiscard]] bool disk_fills() const { return store_.is_filling(); }
   [[nodiscard]] const Counters& counters() const { return counters_; }
 
   Signal on_input;  ///< This or a peer's inventory has changed.

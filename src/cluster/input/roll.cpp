@@ -5,10 +5,6 @@
 namespace sojourn::cluster {
 namespace {
 
-/// Even on full disks. All paths would rather wait this long than lose a site's rows to a restart or a brief cut.
-constexpr Nanos shortest_wait = 5min;
-/// Time for the seconds that were given up to turn final, and for their input to go.
-constexpr Nanos time_between_cuts = 10s;
 constexpr Nanos wait_granularity = 1min;
 /// Longer than a status takes to come round, so that retiring a live probe by mistake costs nothing.
 constexpr Nanos retired_silence = 2500ms;
@@ -199,19 +195,12 @@ size_t Roll::probes_offering_before(Slot slot) const {
   });
 }
 
-void Roll::note_waits(std::vector<Wait>& waits, Nanos running_for, const RangeSet& needed, bool is_short_of_room) {
-  if (!is_short_of_room) cut_short_through_.reset();
-  const auto next = std::ranges::find_if(waits, [this](const Wait& wait) { return wait.since > cut_short_through_; });
-  if (is_short_of_room && running_for >= next_cut_ && next != waits.end() &&
-      running_for - next->since >= shortest_wait) {
-    cut_short_through_ = next->since;
-    next_cut_ = running_for + time_between_cuts;
-  }
+void Roll::note_waits(std::vector<Wait>& waits, Nanos running_for, const RangeSet& needed) {
   RangeSet fresh = needed;
   overdue_ = {};
   for (Wait& wait : waits) {
     fresh -= wait.slots &= needed;
-    if (running_for - wait.since >= longest_absence || wait.since <= cut_short_through_) overdue_ |= wait.slots;
+    if (running_for - wait.since >= longest_absence) overdue_ |= wait.slots;
   }
   std::erase_if(waits, [](const Wait& wait) { return wait.slots.empty(); });
   // Rounding the start up lets neighbours share an entry, and never shortens a wait.

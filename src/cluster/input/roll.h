@@ -5,7 +5,7 @@
 
 namespace sojourn::cluster {
 
-/// Input that has not come is waited for this long, if the disks have room for what waits with it.
+/// Input that has not come is waited for this long.
 inline constexpr Nanos longest_absence = 6h;
 /// A probe that has been taken out of the network file is given up once it has been silent for this long.
 inline constexpr Nanos removed_silence = 30s;
@@ -55,8 +55,7 @@ class Roll {
   /// How many of those probes have yet to deliver an earlier slot than this.
   [[nodiscard]] size_t probes_offering_before(Slot slot) const;
 
-  /// While it `is_short_of_room`, the oldest waits are given up early, a minute of them at a time.
-  void note_waits(std::vector<Wait>& waits, Nanos running_for, const RangeSet& needed, bool is_short_of_room = false);
+  void note_waits(std::vector<Wait>& waits, Nanos running_for, const RangeSet& needed);
 
  private:
   /// When this collector learned of it, and the first version of the charter that has it.
@@ -86,8 +85,6 @@ class Roll {
   std::map<config::ProbeId, Retirement> retired_;
   bool amending_ = false;
   RangeSet overdue_;
-  std::optional<Nanos> cut_short_through_;  // Waits that began by then, in running time, are over.
-  Nanos next_cut_{};
 };
 
 }  // namespace sojourn::cluster

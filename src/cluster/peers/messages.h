@@ -53,7 +53,6 @@ struct Condition {
   bool misses_the_gone = false;               ///< Some collector is given up, and no other holds some final results.
   Since<2, std::vector<Second>> kept_from;    ///< As in store::Archive. A smaller disk expires results sooner.
   Since<3, bool> disk_is_slow;
-  Since<3, bool> disk_fills;  ///< It is near its reserve, or in it.
 
   /// The shards of which it has all the input and history.
   [[nodiscard]] ShardSet settled() const { return intact & whole & able; }

@@ -181,7 +181,6 @@ void DiskTrust::describe(Condition& condition) {
   // While too few disks take new input, no replica gets any. Handing shards on would only void the work that frees
   // them.
   condition.live = (intake_.awaits_room() ? held_ : usable) & live_shards();
-  condition.disk_fills = {intake_.disk_fills()};
   condition.disk_is_slow = {intake_.disk_slowness().has_value()};
   // Whoever judges a shard waits for its own disk at every step. Below that level no peer can say that it is slow too.
   if (!condition.disk_is_slow.value || agreement_.level() < condition.disk_is_slow.since) return;

@@ -169,7 +169,7 @@ void DiskUpkeep::keep() {
       input_to_keep(*agreement.atlas(), the_.intake, the_.chains, the_.peers.wall_now()));
   const bool tidying = knows_its_shards();
   if (tidying) the_.intake.prune(needs->any);
-  if (tidying) the_.roll.note_waits(memory_.waits, memory_.running_for, needs->any, must_shorten_waits());
+  if (tidying) the_.roll.note_waits(memory_.waits, memory_.running_for, needs->any);
   for (Shard shard = 0; shard < shard_count; ++shard) memory_.records[shard] = agreement.records()[shard];
   memory_.intact = the_.roles.disk_trust().undoubted(memory_.intact) | the_.peers.condition().intact;
   memory_.losses_before = the_.roles.loss_mark().level_before();
@@ -226,10 +226,6 @@ void DiskUpkeep::keep() {
                       if (outcome.saved && generation > 0) the_.agreement.record_generation(generation);
                       keep_after(hurried_ ? hurried_period : period);
                     });
-}
-
-bool DiskUpkeep::must_shorten_waits() const {
-  return the_.agreement.can_commit() && the_.store.room() != store::Room::none && the_.intake.is_running_out_of_room();
 }
 
 void DiskUpkeep::forecast_room() {

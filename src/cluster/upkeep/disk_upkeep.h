@@ -70,8 +70,6 @@ class DiskUpkeep {
   void hurry();
   void keep_after(Nanos delay);
   void keep();
-  /// Input that waits is about to leave no room for the paths that do not.
-  [[nodiscard]] bool must_shorten_waits() const;
   void forecast_room();
   /// Those that are no longer held here, and whose replicas have caught up.
   [[nodiscard]] ShardSet moved_shards() const;

@@ -48,8 +48,8 @@ std::optional<std::string> describe_filling(Nanos full_in, const Agreement& agre
     silent.resize(most_probes_blamed);
     silent.push_back(fmt::format("and {} more probes", count - most_probes_blamed));
   }
-  return fmt::format("{} {}; bring back or retire what is silent, or the oldest rows that wait turn final as unknown",
-                     start, fmt::join(silent, ", "));
+  return fmt::format("{} {}; bring back or retire what is silent, or all paths will stop", start,
+                     fmt::join(silent, ", "));
 }
 
 }  // namespace sojourn::cluster
