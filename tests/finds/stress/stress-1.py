@@ -35,7 +35,8 @@ def play(case):
             spare.add(status["margin"]["etcd_members"])
         time.sleep(0.5)
     return worst < 10, (
-        f"{struck} was struck; the leader was {first} and is {case.etcd_leader()}; results were up to {worst:.0f} s late, "
+        f"{struck} was struck; the leader was {first} and is {case.etcd_leader()}; "
+        f"results were up to {worst:.0f} s late, "
         f"and {lag:.0f} s at the end" + f"; etcd members to spare meanwhile: {sorted(spare)}" * bool(spare)
     )
 
