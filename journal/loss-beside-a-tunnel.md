@@ -52,3 +52,4 @@ Each wrong mix has as many wrong rows without this rule, but for 956502127.
 | 200 at up to 400 packets/s, with a standby and an outside tunnel in the WAN from one of its sites, out of `--first 956100000` | Untrue reasons in 956106624 |
 
 The last two are the first sweeps of a tunnel on a circuit with two ends, which the network file rules out and only the older rules guard. They have no false loss. All four ran on earlier forms of this rule, which excused less.
+The kept form ran on 150 more like the second, out of `--first 956600000`. None had false loss, and 956600617 has an untrue reason, as it did before.
