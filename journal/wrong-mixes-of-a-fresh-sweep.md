@@ -79,3 +79,15 @@ Six more are not mended, and are in `tests/known/mixes`: false duplicates on a l
 ## What it costs
 
 On 400 fresh mixes (`--first 993000000 --detours 0.3`), 4 had an untrue reason before and none has now. Both runs found 99.994% of 235,072 owed losses, and had 58 short paths of 8,472.
+
+## A second sweep
+
+400 more (`--first 994000000 --detours 0.3`), after all but the last two fixes, had two wrong mixes. Both were wrong before too. In 994000363 healthy hand-offs are `tap_missed_packets`, beside a moved subnet, torn datagrams and a tunnel. It is not traced, and is in `tests/known/mixes`.
+
+994000274 had a false loss. One hand-off saw its sibling's frames, and both dropped some. A packet that only the wrong one saw arrived by the sibling's carrier, where a twin's departure seemed to account for it.
+
+| Try | Result |
+|---|---|
+| Doubt it if that carrier has more arrivals than departures | Another seed stayed wrong |
+| Doubt it if that carrier's tap is blind anywhere in the window | Right on 8 seeds, but three older mixes lost up to 3.6 points of their owed loss |
+| **Doubt it if that tap was blind just then, and has no frame beside this one** | Right on the 4 seeds that were run, with those two among them. The three mixes are as before. |

@@ -222,6 +222,23 @@ const Blindness* Carriers::blindness_on(Set carriers) const {
   return found != blind_.end() ? &*found : nullptr;
 }
 
+/// A frame that only one carrier's tap has may be its view of another's packet, if that one's tap was blind just then.
+/// What that tap did see leave is then a twin, and does not account for what `came`.
+const Blindness* Carriers::hiding_its_original(std::span<const Sighting> near, Set carrier, Set came) const {
+  const Time room = in_micros(batch::fold_window) + window_.slack;
+  const auto found = std::ranges::find_if(blind_, [&](const Blindness& span) {
+    const Set other = carrier_of_[first_of(span.nodes)] & came & ~carrier;
+    return other != 0 && std::ranges::any_of(near.last(std::min(near.size(), most_votes)), [&](const Sighting& own) {
+             const auto is_beside = [&](const Sighting& seen) {
+               return carrier_of_[seen.node] == other && std::abs(seen.at() - own.at()) <= room;
+             };
+             return carrier_of_[own.node] == carrier && span.touches(own.at() - room, own.at() + room) &&
+                    std::ranges::none_of(near, is_beside);
+           });
+  });
+  return found != blind_.end() ? &*found : nullptr;
+}
+
 void Carriers::vote(bool forward, SlotRange sent_in, Votes& votes) const {
   Stretch way = (forward ? forward_stretch : reverse_stretch)(window_, window_.from, window_.to);
   way.slots.begin = sent_in.begin < way.slots.begin ? window_.deep_slots().begin : way.slots.begin;
@@ -421,8 +438,11 @@ bool Carriers::split(const Group& group, std::list<Share>& shares) {
     shares.back().may_be_image =
         left_together && first != counted && (!separate || (is_spare && may_be_flooded(group, only(first))));
     if (shares.back().may_be_image || may_be_mixed) shares.back().fate = Fate::unknown;
-    if (const Blindness* span = blindness_on(came & ~left)) shares.back().hidden_by = *span;
-    shares.back().may_have_strayed = strayed || (!separate && !are_queued && (came & ~only(first)) != 0);
+    const Blindness* span = blindness_on(came & ~left);
+    if (span == nullptr && !is_one_packet) span = hiding_its_original(near, only(first), came);
+    if (span != nullptr) shares.back().hidden_by = *span;
+    shares.back().may_have_strayed =
+        strayed || span != nullptr || (!separate && !are_queued && (came & ~only(first)) != 0);
   });
   return true;
 }

@@ -61,6 +61,7 @@ class Carriers {
 
   [[nodiscard]] Set carriers_of(std::span<const Sighting> sightings) const;
   [[nodiscard]] const Blindness* blindness_on(Set carriers) const;
+  [[nodiscard]] const Blindness* hiding_its_original(std::span<const Sighting> near, Set carrier, Set came) const;
   [[nodiscard]] bool meet_at_a_hub(Set carriers) const { return (carriers & ~at_one_hub_) == 0; }
   [[nodiscard]] const Blindness* missing_a_copy(const Group& group, const Sighting& sent) const;
   [[nodiscard]] Taps survey();
