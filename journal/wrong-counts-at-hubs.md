@@ -31,9 +31,10 @@ It also takes a moved host's answer for a spare frame at that hub.
 
 | Sweep | Wrong mixes before | After | Owed loss found, before | After |
 |---|---|---|---|---|
+| 250 from 971000000 | 11 | 2 | 99.829% | 99.829% |
 | 500 from 1071000000 | 15 | 4 | 99.818% | 99.823% |
 
-Three of the 11 that went were mended by other changes of that hour. The four that are left have an untrue reason or a degraded clock, and no wrong count.
+The fixes were made on these seeds. Other changes of that hour mended three mixes of each sweep. The six that are left have an untrue reason or a degraded clock, and no wrong count.
 
 ## Wrong guesses
 
