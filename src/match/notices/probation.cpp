@@ -76,7 +76,9 @@ void Probation::take_up_saved(const Window& window, bool has_misses) {
     nodes_ |= only(node);
     is_sure_ = is_told_ = true;
   });
-  if (!has_misses && (nodes_ &= ~cleared) == 0) end();
+  if (has_misses) return;
+  nodes_ &= ~cleared;
+  if (nodes_ == 0) end();
 }
 
 /// The packets that passed the doubted probes, and would have been strangers had those missed them.
