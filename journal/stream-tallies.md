@@ -17,10 +17,13 @@ Only the last was built. The others were dropped by reasoning, apart from the se
 | **A sum that merging leaves alone** | Kept |
 
 Each segment adds H(end) − H(begin) of its sequence numbers to a running sum, and 1 to a count. Where two segments meet, the terms cancel. So equal sums at two taps mean the same bytes, and a lower count then means merging.
-No state is kept for a flow, and no payload is read. Two unrelated sums agree once in 2^32, so real loss is not hidden.
+No state is kept for a flow, and no payload is read. Two unrelated sums agree once in 2^32, so real loss is next to never hidden.
 
-A tally in every record would cost 5 bytes on about 9. So a slice gives it at only 1 to 8 **waymarks**, the packets with the smallest digests. The matcher compares every two waymarks of a window, and not only neighbours, so one that was overtaken does no harm.
+A tally in every record would cost 5 bytes on about 9. So a slice gives it at only 1 to 8 **waymarks**, the packets with the smallest digests. The matcher compares each with the four before it, so one that was overtaken does no harm.
 One proof makes the window's missing TCP `offload`, as the older signs do.
+
+At first it compared every two waymarks of a window, and the hash was nearly a square, so that like segments gave like terms. A run at the reference load then had an untrue `offload` in 7 rows.
+We had counted the chance for one pair, and not for 10,000 pairs in each window. Both were changed at once, so we do not know which caused it. The same run then had no wrong row.
 
 ## Results
 

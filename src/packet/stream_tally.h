@@ -15,7 +15,10 @@ inline constexpr int tally_count_bits = 8;
 
 /// What a segment with data adds. Tallies of different probes are compared, so this must never change.
 [[nodiscard, gnu::always_inline]] inline uint64_t tally_of(uint32_t sequence, uint32_t data_bytes) {
-  const auto hash = [](uint64_t number) { return (number ^ 0x9e3779b9) * (number ^ 0x85ebca6b) >> 16; };
+  const auto hash = [](uint64_t number) {
+    const auto product = static_cast<unsigned __int128>(number ^ 0x9e3779b97f4a7c15) * (number ^ 0xd6e8feb86659fd93);
+    return static_cast<uint64_t>(product >> 64) ^ static_cast<uint64_t>(product);
+  };
   return ((hash(sequence + data_bytes) - hash(sequence)) << tally_count_bits) + 1;
 }
 

@@ -62,20 +62,19 @@ std::vector<batch::Waymark> waymarks_of(const Window& window, Stage stage, Node 
 
 /// `far` is in order of name. Two packets that share a name only give a lack that recurs nowhere.
 bool has_fewer_segments(std::span<const batch::Waymark> near, std::span<const batch::Waymark> far) {
-  boost::unordered_flat_map<uint32_t, uint8_t> first_lacks;  // By what the far tap's sum lacks: what its count did.
+  // A waymark that was overtaken is out of step, so the next is also compared with those before it. Each further
+  // comparison could agree by chance.
+  constexpr size_t compared = 4;
+  std::vector<uint64_t> lacks;
   for (const batch::Waymark& sent : near) {
     const auto came = std::ranges::lower_bound(far, sent.name, {}, &batch::Waymark::name);
     if (came == far.end() || came->name != sent.name) continue;
-    // A count that wraps round carries into the sum, which is then larger by one.
     const uint64_t lack = sent.tally - came->tally;
-    const auto sum = static_cast<uint32_t>(lack >> packet::tally_count_bits);
-    const auto count = static_cast<uint8_t>(lack);
-    const auto rises_from = [&](uint32_t earlier_sum, int carry) {
-      const auto earlier = first_lacks.find(earlier_sum);
-      return earlier != first_lacks.end() && count + carry > earlier->second;
-    };
-    if (rises_from(sum, 0) || rises_from(sum - 1, 1 << packet::tally_count_bits)) return true;
-    first_lacks.try_emplace(sum, count);
+    for (const uint64_t earlier : std::span(lacks).last(std::min(lacks.size(), compared))) {
+      const uint64_t rise = (lack - earlier) % (uint64_t{1} << batch::Waymark::tally_bits);
+      if (rise > 0 && rise >> packet::tally_count_bits == 0) return true;
+    }
+    lacks.push_back(lack);
   }
   return false;
 }
