@@ -14,15 +14,14 @@ namespace sojourn::cli {
 namespace {
 
 void note_thin_budgets(const config::Network& network) {
-  const double directions = 2 * (static_cast<double>(network.sites.size()) - 1);
   std::vector<std::string_view> thin;
   for (const probe::LinkPlan& plan : probe::plan_links(network, {})) {
-    if (plan.records_per_second < directions) thin.emplace_back(plan.site->name);
+    if (network.sites.size() > 1 && plan.records_per_second < plan.directions) thin.emplace_back(plan.site->name);
   }
   if (thin.empty()) return;
   fmt::print(
-      "note: if every site talks to every other, 1% of link_mbps holds under one sample a second for each path, at any "
-      "rate, at: {}\n",
+      "note: if every site talks to every other, or to those in its talks_to, 1% of link_mbps holds under one sample a "
+      "second for each path, at any rate, at: {}\n",
       fmt::join(thin, ", "));
 }
 

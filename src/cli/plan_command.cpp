@@ -1,8 +1,10 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <cmath>
 
 #include "cli/crossings.h"
 #include "cluster/sizing.h"
+#include "config/stated_traffic.h"
 #include "probe/plan.h"
 
 namespace sojourn::cli {
@@ -16,6 +18,18 @@ struct PlanOptions {
 };
 
 std::string rate_name(std::optional<uint32_t> one_in) { return one_in ? fmt::format("1 in {}", *one_in) : "none"; }
+
+std::string describe_packet_rates(const config::Network& network, const probe::Load& load) {
+  const auto traffic = config::stated_traffic_of(network);
+  const auto states_none = [&](const config::Site& site) {
+    return !site.probes.empty() && !traffic.at(site.id).packets_per_second;
+  };
+  const bool any_states =
+      std::ranges::any_of(traffic, [](auto& site) { return site.second.packets_per_second.has_value(); });
+  if (std::ranges::none_of(network.sites, states_none)) return "Each site's own packets/s";
+  return fmt::format("{:.0f} packets/s at each probe{}", load.packets_per_second,
+                     any_states ? " whose site states no rate" : "");
+}
 
 void print_table(const std::vector<probe::LinkPlan>& plans, bool is_auto) {
   size_t width = 4;
@@ -50,11 +64,14 @@ void print_collectors(const config::Network& network, const PlanOptions& options
 Result<> run(PlanOptions& options) {
   const config::NetworkPtr network = or_throw(config::load_network(options.config));
   SOJOURN_TRY(probe::check_budgets(*network));
+  if (std::isnan(options.load.packets_per_second + options.load.watched_per_second +
+                 options.load.wire_bytes_per_record))
+    return fail("a rate or a size is nan; give a number");
   options.load.outage = std::chrono::seconds(options.outage_seconds);
   const std::vector<probe::LinkPlan> plans = probe::plan_links(*network, options.load);
-  fmt::print("{:.0f} packets/s at each probe, {} kept, {:g} bytes a record, an outage of {} s\n\n",
-             options.load.packets_per_second, network->is_auto ? "as many as fit" : rate_name(network->one_in),
-             options.load.wire_bytes_per_record, options.outage_seconds);
+  fmt::print("{}, {} kept, {:g} bytes a record, an outage of {} s\n\n", describe_packet_rates(*network, options.load),
+             network->is_auto ? "as many as fit" : rate_name(network->one_in), options.load.wire_bytes_per_record,
+             options.outage_seconds);
   print_table(plans, network->is_auto);
   double records = 0;
   for (const probe::LinkPlan& plan : plans)
@@ -76,7 +93,8 @@ void add_plan_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("plan", "Size the reports and the collectors, and refuse what cannot fit");
   command->option_defaults()->always_capture_default();
   command->add_option("file,--config", options->config, "The network file")->required();
-  command->add_option("--packets-per-second", load.packets_per_second, "At each probe")->check(CLI::Range(0.0, 1e10));
+  command->add_option("--packets-per-second", load.packets_per_second, "At each probe whose site states no rate")
+      ->check(CLI::Range(0.0, 1e10));
   command->add_option("--watched-per-second", load.watched_per_second, "Records that watch lists add at each probe")
       ->check(CLI::Range(0.0, 1e10));
   command->add_option("--record-bytes", load.wire_bytes_per_record, "A record's size on the wire")

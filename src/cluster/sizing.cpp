@@ -1,6 +1,7 @@
 #include "cluster/sizing.h"
 
 #include "cluster/charter/charter.h"
+#include "config/stated_traffic.h"
 
 namespace sojourn::cluster {
 namespace {
@@ -52,7 +53,10 @@ double share_by_zones(const config::Network& network, size_t collectors) {
 Sizing size_collectors(const config::Network& network, double records_per_second, size_t collectors) {
   const auto sites = static_cast<double>(network.sites.size());
   const auto batches = static_cast<double>(network.probes.size() * slots_per_second);
-  const double directions = std::min(sites * (sites - 1), records_per_second);
+  double directions = 0;
+  for (const auto& [site, traffic] : config::stated_traffic_of(network))
+    directions += static_cast<double>(traffic.peers);
+  directions = std::min(directions, records_per_second);
   const auto working = static_cast<double>(collectors > 2 ? collectors - 1 : collectors);
   const double copies = std::min<double>(working, replicas_per_shard);
   const double share = std::max(copies / working, share_by_zones(network, collectors));

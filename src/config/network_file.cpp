@@ -12,6 +12,7 @@
 #include "config/network.h"
 #include "config/routes.h"
 #include "config/section.h"
+#include "config/stated_traffic.h"
 #include "config/watches.h"
 
 namespace sojourn::config {
@@ -166,6 +167,7 @@ class NetworkReader {
     read_sites();
     read_probes();
     read_vias();
+    read_stated_traffic();
     read_multicast();
     read_watches();
     read_min_delays();
@@ -174,6 +176,11 @@ class NetworkReader {
     read_maintenance();
     read_retention();
     return std::move(network_);
+  }
+
+  std::map<SiteId, StatedTraffic> read_only_traffic() && {
+    read_sites();
+    return read_stated_traffic();
   }
 
  private:
@@ -204,7 +211,9 @@ class NetworkReader {
   }
 
   [[nodiscard]] std::vector<Section> site_tables() const {
-    return top_.tables("site", most_sites, {"name", "prefixes", "link_mbps", "via", "outside_tunnels"});
+    return top_.tables("site", most_sites,
+                       {"name", "prefixes", "link_mbps", "via", "outside_tunnels", "packets_per_second",
+                        "watched_per_second", "talks_to"});
   }
   Site& site_with(SiteId id) { return *std::ranges::lower_bound(network_.sites, id, {}, &Site::id); }
 
@@ -267,6 +276,31 @@ class NetworkReader {
     for (Site& site : network_.sites) {
       std::ranges::sort(site.probes, {}, [&](ProbeId id) -> const std::string& { return network_.probe(id)->name; });
     }
+  }
+
+  std::map<SiteId, StatedTraffic> read_stated_traffic() {
+    std::map<SiteId, StatedTraffic> traffic;
+    std::set<Lane> listed;
+    std::set<SiteId> without_lists;
+    for (const Section& section : site_tables()) {
+      const SiteId site = *sites_.refer(section, "name");
+      const auto rate = [&](std::string_view key) {
+        return has_newer_key(section, key, 3) ? section.number(key, 0, 1e10) : std::nullopt;
+      };
+      traffic[site] = {rate("packets_per_second"), rate("watched_per_second")};
+      if (!has_newer_key(section, "talks_to", 3)) without_lists.insert(site);
+      for (const Section::NameAt& named : section.names("talks_to")) {
+        const SiteId peer = sites_.refer(named);
+        if (peer == site)
+          throw Mistake{named.line, fmt::format("\"{}\" is the site itself; remove it from talks_to", named.name)};
+        listed.insert(Lane::between(site, peer));
+      }
+    }
+    for (const SiteId site : without_lists) traffic[site].peers = without_lists.size() - 1;
+    for (const Lane lane : listed) {
+      for (const SiteId end : {lane.low, lane.high}) ++traffic[end].peers;
+    }
+    return traffic;
   }
 
   void read_vias() {
@@ -518,6 +552,11 @@ Result<NetworkPtr> parse_network(std::string text, const std::string& file_name)
   } catch (const Mistake& mistake) {
     return fail(describe(file_name, mistake));
   }
+}
+
+std::map<SiteId, StatedTraffic> stated_traffic_of(const Network& network) {
+  const toml::table document = toml::parse(network.text);
+  return NetworkReader(document).read_only_traffic();
 }
 
 Result<NetworkPtr> load_network(const std::filesystem::path& file) {

@@ -5,6 +5,7 @@
 
 #include "batch/auto_rates.h"
 #include "batch/witnesses.h"
+#include "config/stated_traffic.h"
 #include "probe/spool/spool.h"
 
 namespace sojourn::probe {
@@ -39,11 +40,14 @@ double lane_bytes(double directions, double packets, double records, double batc
          std::min(most, witnesses * batch::witness_bytes);
 }
 
-LinkPlan plan_link(const config::Network& network, const config::Site& site, const Load& load) {
+LinkPlan plan_link(const config::Network& network, const config::Site& site, const config::StatedTraffic& stated,
+                   Load load) {
+  load.packets_per_second = stated.packets_per_second.value_or(load.packets_per_second);
+  load.watched_per_second = stated.watched_per_second.value_or(load.watched_per_second);
   const Budget budget = budget_of(network, site);
   const double record_bytes =
       load.wire_bytes_per_record * std::max(budget.report_rate / budget.paced_rate, least_report_part);
-  const double directions = 2 * static_cast<double>(std::max<size_t>(network.sites.size(), 2) - 1);
+  const double directions = 2 * static_cast<double>(std::max<size_t>(stated.peers, 1));
   const double batch_header_bytes =
       std::clamp(static_cast<double>(budget.batch_bytes) / 10, least_header_bytes, most_header_bytes);
   const auto records_at = [&](uint32_t one_in) { return load.packets_per_second / one_in + load.watched_per_second; };
@@ -65,6 +69,7 @@ LinkPlan plan_link(const config::Network& network, const config::Site& site, con
   LinkPlan plan{.site = &site,
                 .budget_bits_per_second = budget.share * probes * 8,
                 .load_bits_per_second = wanted / budget.report_rate * budget.paced_rate * probes * 8,
+                .directions = directions,
                 .records_per_second = records,
                 .fits = wanted <= live_limit,
                 .catch_up = std::chrono::ceil<Nanos>(load.outage * (sent / (budget.report_rate - sent))),
@@ -80,9 +85,10 @@ LinkPlan plan_link(const config::Network& network, const config::Site& site, con
 }  // namespace
 
 std::vector<LinkPlan> plan_links(const config::Network& network, const Load& load) {
+  const auto traffic = config::stated_traffic_of(network);
   std::vector<LinkPlan> plans;
   for (const config::Site& site : network.sites) {
-    if (!site.probes.empty()) plans.push_back(plan_link(network, site, load));
+    if (!site.probes.empty()) plans.push_back(plan_link(network, site, traffic.at(site.id), load));
   }
   std::ranges::sort(plans, {}, [](const LinkPlan& plan) { return plan.site->name; });
   return plans;

@@ -6,7 +6,7 @@
 namespace sojourn::probe {
 
 struct Load {
-  double packets_per_second = 400'000;  ///< At each probe.
+  double packets_per_second = 400'000;  ///< At each probe of a site that states no rate of its own.
   double watched_per_second = 0;        ///< Records that watch lists add at each probe.
   double wire_bytes_per_record = 9.6;   ///< With TLS, TCP and IP.
   double spool_bytes_per_record = 18;
@@ -17,6 +17,7 @@ struct LinkPlan {
   const config::Site* site = nullptr;
   double budget_bits_per_second = 0;  ///< This and the next are for all the site's probes, on the wire.
   double load_bits_per_second = 0;
+  double directions = 0;                   ///< That its traffic takes, to and from other sites.
   double records_per_second = 0;           ///< At each probe.
   bool fits = false;                       ///< Without shedding.
   Nanos catch_up{};                        ///< From the outage's end until its backlog has been sent.

@@ -171,6 +171,30 @@ def test_plan_refuses_a_load_that_cannot_fit_and_names_the_rate_that_would(tmp_p
     assert done.returncode == 1 and "set one_in = 2" in done.stderr
 
 
+def test_plan_sizes_a_star_by_what_its_sites_state(tmp_path):
+    def plan(at_hubs, at_branches, *options):
+        text = ""
+        for n in range(100):
+            text += f'[[site]]\nname = "s{n}"\nprefixes = "10.{n}.0.0/16"\n'
+            text += f"link_mbps = 10000\n{at_hubs}\n" if n < 2 else f"link_mbps = 100\n{at_branches}\n"
+            text += f'[[probe]]\nname = "p{n}"\nsite = "s{n}"\nposition = "edge"\n'
+        (tmp_path / "star.toml").write_text(text)
+        return sojourn("plan", tmp_path / "star.toml", *options, check=False)
+
+    def gb_for_hours(done):
+        return float(re.search(r"([\d.]+) for hours", done.stdout)[1])
+
+    assert "do not fit" in plan("", "").stderr
+    rest = ["--packets-per-second", 16000]
+    mesh = plan("packets_per_second = 784000", "", *rest)
+    star = plan("packets_per_second = 784000", 'packets_per_second = 16000\ntalks_to = ["s0", "s1"]')
+    for done in mesh, star:
+        assert done.returncode == 0 and "For 196000 records/s" in done.stdout
+    assert abs(gb_for_hours(mesh) / gb_for_hours(star) - 100 * 99 / (2 + 4 * 98)) < 0.1
+    assert "For 198000 records/s" in plan("packets_per_second = 784000\nwatched_per_second = 1000", "", *rest).stdout
+    assert "give a number" in plan("", "", "--packets-per-second", "nan").stderr
+
+
 def test_check_and_plan_size_a_measured_link_between_collectors(tmp_path):
     site = re.search(r'name = "(\w+)"', TWO_EDGES)[1]
 
