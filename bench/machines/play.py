@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Plays one machine's part in a case of cases.toml. Run it as root on every machine of the rig, with the same start.
 
-The machines agree by the clock alone, but collectors stay until the reader has compared their rows with the truth.
+The machines agree by the clock alone, but all stay until the reader has compared the rows with the truth.
 After a power loss, run the same command again: it carries on from the present.
 """
 
@@ -98,6 +98,11 @@ class Machine:
                 self.stack.callback(heal)
                 ports = [ETCD_PORT, ETCD_PORT + 1] + ([] if fault.on in self.rig.etcd_members() else [REPORT_PORT])
                 drop_from(collectors - near if self.options.host in near else near, ports)
+
+    def await_check(self) -> None:
+        with suppress(OSError), socket.create_connection((self.rig.reader, CHECKING_PORT), 10) as checking:
+            checking.settimeout(LONGEST_CHECK_S)
+            checking.recv(1)  # Nothing is sent. It returns when the port closes.
 
     def report_usage(self, *what: str) -> None:
         calm_until = min((fault.at for fault in self.case.faults), default=self.case.duration)
@@ -198,9 +203,7 @@ class Collector(Machine):
         self.wait_until(self.case.duration + SETTLE_S)
         self.report_usage("--process=collector", f"--most-mib={self.options.most_mib}")
         time.sleep(max(0.0, self.end - time.time()))
-        with suppress(OSError), socket.create_connection((self.rig.reader, CHECKING_PORT), 10) as checking:
-            checking.settimeout(LONGEST_CHECK_S)
-            checking.recv(1)  # Nothing is sent. It returns when the port closes.
+        self.await_check()
         for process in self.processes:
             if process.poll() is not None:
                 print(f"{process.args!r} ended by itself, with status {process.returncode}")
@@ -230,6 +233,8 @@ class Sites(Machine):
 
     def finish(self) -> None:
         await_all(self.feeds, self.end - 2)
+        if any(feed.poll() is None for feed in self.feeds):
+            self.await_check()
         if unfinished := sum(feed.poll() != 0 for feed in self.feeds):
             print(f"{unfinished} feeds failed, or still have probes with unacknowledged batches")
         with (self.out / "probes.log").open("w") as joined:

@@ -112,7 +112,9 @@ void add_check(CLI::App& parent) {
   command->add_option("--flow-seconds", check.flow_seconds, "Check flow rows for this much of the run's end")
       ->check(CLI::Range(0, 10'000'000))
       ->capture_default_str();
-  command->add_option("--patience", options->patience_s, "Seconds to wait for the last final rows")
+  command
+      ->add_option("--patience", options->patience_s,
+                   "Seconds to wait for the last final rows, unless readers still get more")
       ->check(CLI::Range(0, 86'400))
       ->capture_default_str();
   command->add_option("--history", check.history, "Write every path row that is read to this file, as JSON Lines");

@@ -23,6 +23,8 @@ constexpr Nanos request_timeout = 10s;
 constexpr Nanos retry_pause = 500ms;
 /// A cluster that gives no answer for this long is given up on, and the routes that are left count as missing.
 constexpr Nanos read_patience = 15s;
+/// A backlog that gives readers no row for this long is taken to be stuck.
+constexpr Nanos longest_lull = 60s;
 constexpr double packets_per_reading = 20'000;
 constexpr Second seconds_per_look = 60;
 /// Reading waits on round trips more than on the processor, so the number of cores does not matter.
@@ -156,6 +158,14 @@ Result<> await_final_rows(const Emulation& emulation, const Apis& apis, Nanos pa
   });
   if (!all_final) return fail("some rows never became final, such as {}", example);
   return {};
+}
+
+Result<> await_rows_while_they_come(const Emulation& emulation, const Apis& apis, Nanos patience,
+                                    const Readers& readers, const Mishaps& mishaps) {
+  Result<> outcome = await_final_rows(emulation, apis, patience, mishaps);
+  while (!outcome && readers.idle_for() < longest_lull && !abandoned())
+    outcome = await_final_rows(emulation, apis, longest_lull, mishaps);
+  return outcome;
 }
 
 Score audit(const Emulation& emulation, const Apis& apis, Record& record, int64_t flow_seconds,

@@ -207,7 +207,7 @@ Result<> run_bench(const RunSettings& settings) {
   costs.sample();
   if (settings.scenario.is_auto) feed->records = records_reported(apis);
   const std::string links = costs.describe_links(feed->records);
-  const Result<> settled = await_final_rows(emulation, apis, idle_patience);
+  const Result<> settled = await_rows_while_they_come(emulation, apis, idle_patience, readers);
   const ReadFigures reads = readers.stop();
   const std::string figures = describe_load(settings, emulation, *feed) +
                               (played.players > 0 ? played.describe() : "") + describe_reads(emulation, reads) +

@@ -68,7 +68,10 @@ class Follower {
  private:
   void take(const std::vector<results::Row>& rows) {
     const double now = in_seconds(time_into(reader_.emulation));
-    reader_.last_row_at = wall_now();
+    const auto is_of_the_run = [end = seconds_of(reader_.emulation).end](const results::Row& row) {
+      return row.time < end;
+    };
+    if (std::ranges::any_of(rows, is_of_the_run)) reader_.last_row_at = wall_now();
     std::vector<Arrival>& arrivals = reader_.figures.arrivals;
     const size_t known = arrivals.size();
     for (const results::Row& row : rows) {

@@ -137,7 +137,7 @@ Result<> run_check(const emulator::EmulationPtr& emulation, const CheckSettings&
   if (!settings.history.empty()) SOJOURN_TRY(record.keep_in(settings.history));
   Readers readers(emulation, settings.apis, settings.readers, record);
   std::this_thread::sleep_for(emulation->capture_end() - time_into(*emulation));
-  await_final_rows(*emulation, settings.apis, settings.patience, mishaps);
+  await_rows_while_they_come(*emulation, settings.apis, settings.patience, readers, mishaps);
   const ReadFigures reads = readers.stop();
   const emulator::Score score = audit(*emulation, settings.apis, record, settings.flow_seconds, mishaps);
   fmt::print("{}{}{}", score.summary(), describe_reads(*emulation, reads), describe_time_to_final(*emulation, reads));

@@ -30,7 +30,8 @@ struct CheckSettings {
   Apis apis;
   size_t readers = 50;
   int64_t flow_seconds = 60;
-  Nanos patience = 180s;          ///< For the last rows to become final, once the captures have ended.
+  Nanos patience =
+      180s;  ///< For the last rows to become final, once the captures have ended, or longer while they come.
   std::filesystem::path history;  ///< If not empty, gets every path row that a reader is given.
   std::filesystem::path secrets;  ///< If not empty, holds the hash secret.
   std::vector<std::string> dead;  ///< Probes that are killed from outside.

@@ -95,6 +95,14 @@ def test_players_carry_a_backbone_through_a_cut_and_their_reports_are_recorded_o
     assert f"{players} probes have" in again and "recording 0 of them" in again
 
 
+def test_a_leaky_taps_player_passes_on_notices_so_a_thin_lane_has_no_false_loss(tmp_path):
+    load = ["--scenario=leaky-mirror", "--fraction=1", "--seed=4", "--dir", tmp_path / "cluster"]
+    # It exits with 1, as with real probes: a live tap stays in doubt for longer than the checker's goals allow.
+    output = sojourn("bench", *load, "--recorded", tmp_path / "recorded", check=False).stdout
+    assert "wrong answers: none" in output, output
+    assert int(re.search(r"passed on (\d+) notices", output)[1]) > 0
+
+
 def test_players_in_a_separate_process_need_their_own_runs_reports(start_cluster, tmp_path):
     cluster = start_cluster(sojourn("emulate", "network", *SMALL).stdout)
     load = [*SMALL, "--duration", 4]

@@ -117,6 +117,7 @@ void Player::hand_to_spool(RecordedReport recorded) {
     status_.axis_error = header.clock.axis_error;
     if (header.clock.anchor) status_.clock_error = header.clock.anchor->error;
     progress_.records_kept += header.records;
+    progress_.notices += header.notices.size();
   } else {
     Slot& begin = std::get<batch::Gap>(recorded.report).slots.begin;
     begin = std::max(begin, resume_at_);

@@ -23,6 +23,7 @@ struct PlayerProgress {
   uint64_t frames = 0;
   uint64_t records = 0;       ///< As recorded.
   uint64_t records_kept = 0;  ///< After thinning.
+  uint64_t notices = 0;       ///< Written into headers.
   Nanos worst_lag{};          ///< From when a report was due until the spool was given it.
   bool has_played_all = false;
   bool is_acknowledged = false;  ///< For all of it.

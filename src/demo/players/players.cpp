@@ -56,6 +56,7 @@ struct Players::Group {
       figures.frames += progress.frames;
       figures.records += progress.records;
       figures.records_kept += progress.records_kept;
+      figures.notices += progress.notices;
       figures.worst_lag = std::max(figures.worst_lag, progress.worst_lag);
       if (has_failed) figures.problems.push_back(fmt::format("{} ({})", seat.name, progress.problem));
     }
@@ -135,8 +136,9 @@ PlayFigures Players::figures() const {
 Nanos Players::cpu() { return cpu_of_threads_named({"player", "disk", "read"}); }
 
 std::string PlayFigures::describe() const {
-  return fmt::format("{} players had {} recorded records, kept {} of them, and played up to {:.3f} s late\n", players,
-                     records, records_kept, emulator::in_seconds(worst_lag));
+  return fmt::format(
+      "{} players had {} recorded records, kept {} of them, passed on {} notices, and played up to {:.3f} s late\n",
+      players, records, records_kept, notices, emulator::in_seconds(worst_lag));
 }
 
 }  // namespace sojourn::demo

@@ -22,6 +22,7 @@ struct PlayFigures {
   uint64_t frames = 0;
   uint64_t records = 0;
   uint64_t records_kept = 0;
+  uint64_t notices = 0;
   Nanos worst_lag{};
   std::vector<std::string> problems;  ///< Each with its player's name.
 
