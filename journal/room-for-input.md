@@ -23,7 +23,7 @@ Its lanes' input is kept for 6 hours. Once that filled the disks, unrelated path
 So the status foretells it from the growth of the last 30 s, and names the silent probes, which `retire` then frees. If nobody
 acts, every path still stops, and nothing is lost.
 
-**Cutting the wait short** is in the commit "Name slow disks, and keep room for input". When too few disks were clear of their
+**Cutting the wait short** is in 3a7f35af. When too few disks were clear of their
 reserve, it gave up the oldest minute every 10 s, by the rule that ends the wait at 6 hours, and always kept the newest 5 minutes.
 With a site dead and the disks nearly full, the other path was on time in all of 80 looks over 400 simulated seconds.
 

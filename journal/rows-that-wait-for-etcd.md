@@ -28,6 +28,27 @@ half final.
 
 The price is that the rows are on one collector only. If it restarts or hands its shards on, they are judged again.
 
+## What it gained
+
+`CORES=0 bench/machines/rehearse OUT no-etcd '--sites 16 --fraction 0.15'`: etcd is away for 25 s, and a collector restarts
+meanwhile. The builds were run in turn, on a machine that others kept at a load of 33 to 87. No row was wrong.
+
+| | dd45f33a, three runs | With 4 MiB a shard in each round, one run | With 4 MiB a round, three runs |
+|---|---|---|---|
+| Largest collector before the fault, MiB | 168 to 171 | 170 | 168 to 172 |
+| At its peak | 362, 364, 380 | 345 | 285, 301, 312 |
+| Collectors' CPU seconds in the 30 s from the fault, where calm ones take about 40 | 56, 56, 54 | 50 | 44, 44, 43 |
+| Live again, s | 3.4 to 3.5 | 3.5 | 3.4 |
+| Backlog final, s | 4.6, 2.5, 2.4 | 3.5 | 2.4 |
+| Runs that exit 0. The others had `served_late`. | 1 | 0 | 3 |
+
+The CPU is the whole process's, rounded to a tenth of a core in each 5 s, and includes the restarted collector's judging. The
+full load was not run.
+
+The first version hardly lowered the peak. Memory was flat through the outage, and then every shard proposed 4 MiB at once, which
+each replica holds several times over. The shards that are behind now share that much. The peak is still at etcd's return, and what is
+left of it was not traced.
+
 ## Details that were not foreseen
 
 - The metrics count verdicts at their commit, with every delay of a path and the flows of watches. So a cut-down verdict

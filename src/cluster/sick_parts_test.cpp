@@ -1,6 +1,7 @@
 // Parts that are slow or nearly full, and second failures, must cost only what they hit.
 #include <gmock/gmock.h>
 
+#include "cluster/input/disk_pace.h"
 #include "cluster/rig_test.h"
 
 namespace sojourn::cluster {

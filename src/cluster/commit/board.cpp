@@ -34,7 +34,10 @@ void Board::post(Finding finding, uint64_t job) {
 
 void Board::strike(Second second, uint32_t lane_index, match::SegmentSet segments) {
   const auto found = drafts_.find({second, lane_index});
-  if (found != drafts_.end() && (found->second.finding.question.wanted &= ~segments) == 0) drafts_.erase(found);
+  if (found == drafts_.end()) return;
+  match::SegmentSet& wanted = found->second.finding.question.wanted;
+  wanted &= ~segments;
+  if (wanted == 0) drafts_.erase(found);
 }
 
 void Board::remove_final(const store::FinalRanges& final) {
