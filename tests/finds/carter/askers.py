@@ -1,4 +1,4 @@
-"""Clients that ask a cluster random questions while it fails, and write down all that they get. audit.py judges it.
+"""Clients that ask a cluster random questions while it fails, and note the answers. audit.py judges them.
 
 Unlike the readers of chaos/load.py, these follow each answer through small pages and changing collectors, combine
 filters, and run the commands, whose exit status is a promise too."""

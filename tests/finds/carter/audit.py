@@ -1,5 +1,5 @@
 #!/usr/bin/python3 -B
-"""Judges what askers.py wrote down, by working each answer out again from the final seconds: audit.py OUT [KIND]
+"""Judges what askers.py wrote down, by working each answer out from the final seconds: audit.py OUT [KIND]
 
 chaos/check.py holds those seconds against the truth, and judges its own readers. Each violation's name begins with
 the number of the promise."""

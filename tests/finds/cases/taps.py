@@ -63,6 +63,30 @@ def tcp(src, dst, sport, dport, seq, ack, data=b"", ident=0, flags=0x10, stamps=
     return ip(src, dst, 6, summed(segment, 16, raw(src) + raw(dst) + pack("!HH", 6, len(segment))), ident, **more)
 
 
+def with_router_alert(packet):
+    head = b"\x46" + packet[1:2] + pack("!H", len(packet) + 4) + packet[4:10] + b"\0\0" + packet[12:20] + b"\x94\4\0\0"
+    return summed(head, 10) + packet[20:]
+
+
+def igmp2(src, group, joins, ident=0):
+    message = summed(pack("!BBH", 0x16 if joins else 0x17, 0, 0) + raw(group))
+    return with_router_alert(ip(src, group if joins else "224.0.0.2", 2, message, ident, ttl=1))
+
+
+def join_prune(src, upstream, group, joins=(), prunes=(), ident=0):
+    """Sources are (address, flags): 4 is (S,G), 5 is (S,G,rpt) and 7 is (*,G)."""
+    body = (
+        b"\x23\0\0\0\1\0"
+        + raw(upstream)
+        + pack("!BBH", 0, 1, 210)
+        + b"\1\0\0\x20"
+        + raw(group)
+        + pack("!HH", len(joins), len(prunes))
+    )
+    body += b"".join(bytes([1, 0, flags, 32]) + raw(source) for source, flags in (*joins, *prunes))
+    return ip(src, "224.0.0.13", 103, summed(body), ident, ttl=1, tos=0xC0)
+
+
 def routed(packet, hops):
     if packet[0] >> 4 == 6:
         return packet[:7] + bytes([packet[7] - hops]) + packet[8:]
@@ -85,6 +109,9 @@ def network(one_in, probes=("a-h", "b-h"), more="", **prefixes):
             f'carrier = "{probe[4:]}"\n' if probe[4:] else ""
         )
     return text + more
+
+
+MULTICAST = '[[multicast]]\ngroups = ["239.1.0.0/16", "232.1.0.0/16", "ff3e::/32"]\nreceivers = ["b"]\n'
 
 
 class Taps:
@@ -128,9 +155,10 @@ class Taps:
                 file.write(pack("<IHHiIII", 0xA1B23C4D, 2, 4, 0, 0, snap, 1))
                 for time, packet in sorted(frames, key=lambda frame: frame[0]):
                     six = packet[0] >> 4 == 6
-                    frame = (b"\2\0\0\0\0\2\2\0\0\0\0\1" + (b"\x86\xdd" if six else b"\x08\0") + packet).ljust(
-                        60, b"\0"
-                    )
+                    to = b"\x33\x33" + packet[36:40] if six and packet[24] == 255 else b"\2\0\0\0\0\2"
+                    if not six and packet[16] >> 4 == 14:
+                        to = b"\1\0\x5e" + bytes([packet[17] & 127]) + packet[18:20]
+                    frame = (to + b"\2\0\0\0\0\1" + (b"\x86\xdd" if six else b"\x08\0") + packet).ljust(60, b"\0")
                     seconds, nanos = divmod(round(time * 1e9), 10**9)
                     file.write(pack("<IIII", T0 + seconds, nanos, min(snap, len(frame)), len(frame)) + frame[:snap])
 
@@ -220,7 +248,7 @@ def total(rows, segment="wan", src_site="a", dst_site=None, when=None, probe=Non
         ):
             continue
         if all(row["flow"][key] == value for key, value in flow.items()):
-            for key in ("sent", "delivered", "lost", "unknown", "duplicates", "repeats", "unseen"):
+            for key in "sent delivered lost unknown duplicates repeats unseen reordered packets bytes".split():
                 sums[key] += row.get(key) or 0
             for reason in {why["reason"] for why in row.get("unknown_because") or ()}:
                 sums[reason] += row["unknown"]

@@ -7,7 +7,7 @@ import sys
 import tempfile
 import time
 import traceback
-from rig import Rig, isolate, sh
+from rig import SOJOURN, Rig, fetch, isolate, sh  # noqa: F401
 from world import World  # noqa: F401
 
 CONTROL = "--control" in sys.argv
@@ -42,6 +42,22 @@ class Case(Rig):
             said = sh(f"{curl} --key {keys}/etcd-client/c1.key https://{self.ip[name]}:2379/metrics", False).stdout
             if "\netcd_server_is_leader 1" in said:
                 return name
+
+    def command(self, *words):
+        return subprocess.run([SOJOURN, *map(str, words)], capture_output=True, text=True, timeout=100)
+
+    def spawn(self, name, *words):
+        """Its output is appended to the files NAME.out and NAME.err."""
+        with open(self.out / f"{name}.out", "a") as out, open(self.out / f"{name}.err", "a") as err:
+            return subprocess.Popen([SOJOURN, *map(str, words)], stdout=out, stderr=err, start_new_session=True)
+
+    def apply(self, text):
+        """The collectors' own --config file stays as it was."""
+        (self.dir / "new.toml").write_text(text)
+        return sh(
+            f"{SOJOURN} apply --secrets {self.dir}/secrets --config {self.dir}/new.toml --collector "
+            f"c3={self.ip['c3']}:7441"
+        )
 
     def final_through(self, second):
         if not self.wait(

@@ -68,6 +68,8 @@ class World:
         )  # The taps that see private addresses. With none there is no NAT.
         self.delays_ms = {}  # By (from probe, to probe). Others are drawn.
         self.senders = list(self.sites)
+        self.rates = {}  # By (source, destination). Others follow from `rate`.
+        self.pairs = None  # If given, only these directions have traffic, and none of them idles.
         self.spells = None  # (from probe, to probe, start, seconds, loss in 10,000, added ms); None draws some
 
     def file(self):
@@ -196,12 +198,16 @@ class World:
 
         for a in self.sites:
             for b in self.sites:
-                if a != b and a in self.senders:
+                if a != b and a in self.senders and (self.pairs is None or (a, b) in self.pairs):
                     thin = "isle" in (a, b) and "ops" not in (a, b)
                     n, rate = (self.flows, self.rate) if "ops" in (a, b) else (2, 2 if thin else self.rate / 10)
+                    rate = self.rates.get((a, b), rate)
                     idle = (
                         (chance.randint(3, 12), chance.randint(5, 25))
-                        if "ops" not in (a, b) and chance.random() < 0.3
+                        if "ops" not in (a, b)
+                        and self.pairs is None
+                        and (a, b) not in self.rates
+                        and chance.random() < 0.3
                         else (0, 0)
                     )
                     for f in range(n):

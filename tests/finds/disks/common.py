@@ -112,16 +112,3 @@ def apply(rig, text):
 
 def sleep_until(moment):
     time.sleep(max(0, moment - time.time()))
-
-
-def mount_bad_sectors(rig, name):
-    """Puts the collector's data folder on bad_sectors.py. Returns the backing folder and the file of rules."""
-    backing, rules = rig.dir / f"{name}.backing", rig.dir / f"{name}.rules"
-    backing.mkdir()
-    rig.data(name).mkdir()
-    rules.write_text("")
-    rig.taps[f"{name}.fuse"] = subprocess.Popen(
-        [sys.executable, "-B", rigs.HERE / "bad_sectors.py", backing, rig.data(name), rules]
-    )
-    assert rig.wait(lambda: os.path.ismount(rig.data(name)), 20)
-    return backing, rules

@@ -20,6 +20,9 @@ HERE = Path(__file__).resolve().parent
 SOJOURN = os.path.abspath(os.environ.get("SOJOURN", "build/bin/sojourn"))
 
 
+PROGRAM = {}
+
+
 def isolate():
     """Runs this script again in namespaces of its own, so that all processes, mounts and links end with it."""
     if not os.environ.get("RIG_ISOLATED"):
@@ -193,7 +196,7 @@ class Rig:
         self.note("start", name)
         with open(self.out / "logs" / f"{name}.log", "a") as log:
             self.proc[name] = subprocess.Popen(
-                ["nsenter", "-t", str(self.ns[name].pid), "-n", SOJOURN, *map(str, command)],
+                ["nsenter", "-t", str(self.ns[name].pid), "-n", PROGRAM.get(name, SOJOURN), *map(str, command)],
                 stdin=feed,
                 stdout=log,
                 stderr=log,

@@ -4,7 +4,8 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "thatcher"))
-from groups import ANY, FIRST, GROUP, SECOND, at_b, named, network, on_the_shared_tree, pim, send  # noqa: E402, F401
+from groups import ANY, FIRST, GROUP, SECOND, at_b, named  # noqa: E402, F401
+from groups import network, on_the_shared_tree, pim, send  # noqa: E402, F401
 from roofs import CONTROL, Stopping, flap, ip, main, stop, total, udp  # noqa: E402, F401
 
 ACROSS_C = {"a-h1": "Blue", "c-h1": "Blue", "c-h2": "Red", "b-h1": "Red"}
