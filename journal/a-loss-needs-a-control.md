@@ -3,7 +3,7 @@
 ## The problem
 
 A device that edits a packet also changes whether the far probe samples it. Earlier rules looked for a sign of the device, and called the packet lost when they found none. Each fix left the cases with no sign:
-[B135](bugs/B135.md), [B136](bugs/B136.md), [chandler-6](bugs/chandler-6.md), [B25](bugs/B25.md), [B137](bugs/B137.md) and [proxy-acks](bugs/proxy-acks.md). The burden is now turned round.
+[B135](bugs/fixed/B135.md), [B136](bugs/fixed/B136.md), [chandler-6](bugs/fixed/chandler-6.md), [B25](bugs/B25.md), [B137](bugs/fixed/B137.md) and [proxy-acks](bugs/fixed/proxy-acks.md). The burden is now turned round.
 
 ## The rules
 

@@ -71,4 +71,4 @@ The new short paths that were read had over 1% of their copies left as repeats.
 ## Not reproduced
 
 A live run of the backbone load, at `--fraction 0.005 --seed 60622`, had 2 false duplicates. The same network and seed gave none through `analyze`, in 2.6 million packets.
-Nor did 12 seeds of a cut with 48 sites and ten times the twins. One of those had a false delivery on a leg, which is mended ([B33](bugs/B33.md)).
+Nor did 12 seeds of a cut with 48 sites and ten times the twins. One of those had a false delivery on a leg, which is mended ([B33](bugs/fixed/B33.md)).

@@ -2,7 +2,7 @@
 
 ## Unseen packets
 
-Readers compared `egress` with `wan` to find packets that passed no hand-off, and could not tell a tunnel from a restart ([false-unseen](bugs/false-unseen.md)).
+Readers compared `egress` with `wan` to find packets that passed no hand-off, and could not tell a tunnel from a restart ([false-unseen](bugs/fixed/false-unseen.md)).
 The matcher knows each packet's sightings and each tap's health, so rows of `egress` now have `unseen`, and `missed` for a hand-off that could not report.
 
 Counting every packet that no hand-off has would be wrong: behind a NAT or a tunnel between the sites' own addresses, `wan` has them under other bytes. So the hand-offs' unpaired samples are set against the edges'.

@@ -1,7 +1,7 @@
 # Traces and cover
 
 **Problem.** Ten rules guessed whether a NAT or tunnel had taken a missing packet, because the two ends sampled rewritten packets independently. Each fix of one side's error made the other's:
-[K19](bugs/K19.md), [fresh4-7](bugs/fresh4-7.md), [fresh9-3](bugs/fresh9-3.md), [lane-failover](bugs/lane-failover.md) and [reference-reason](bugs/reference-reason.md). Of 200 mixes with a tunnel or a failover, 96 had false loss.
+[K19](bugs/fixed/K19.md), [fresh4-7](bugs/fixed/fresh4-7.md), [fresh9-3](bugs/fixed/fresh9-3.md), [lane-failover](bugs/fixed/lane-failover.md) and [reference-reason](bugs/fixed/reference-reason.md). Of 200 mixes with a tunnel or a failover, 96 had false loss.
 
 **Design.** Probes now select by a packet's core, so rewriting is a fact to look up (`rewritten.h`). What leaves no core is cover, and one class weighs each kind of it (`cover.h`).
 Strangers that keep a flow or an end are weighed by their kin (`edited.h`). The network file declares nothing, since no listed bug needed that.
@@ -47,7 +47,7 @@ Switched off alone, at the last step but one:
 
 - **Letting every new tunnel count.** In 100 plain networks, half with a VPN that starts midway, 21 hid loss. With a test of chance, 10 do. Three hide 43 to 60%: their VPN is as busy as the lane, and starts within 1.2 s of an outage. The others hide under 2%.
 - **Letting strangers count whenever they are half as many as the losses.** The `strays` scenario then found 88% at 1 in 16, and now 99.95%.
-- **One short rule.** The prototype had 75 lines and no rule for kin. Masked data, a proxy with a public address ([rows-9](bugs/rows-9.md)) and slower tunnels each gave false loss without more.
+- **One short rule.** The prototype had 75 lines and no rule for kin. Masked data, a proxy with a public address ([rows-9](bugs/fixed/rows-9.md)) and slower tunnels each gave false loss without more.
   `fate/loss` shrank by about 1,100 lines, where 2,500 were hoped for.
 - **Trusting every equal core.** A bare TCP segment's core is little more than its IP ID, so chance pairs gave tunnelled flows an alibi. And two streams that number their datagrams alike have the same cores, which hid all their loss.
   Such pairs now prove nothing.

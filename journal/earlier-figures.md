@@ -240,7 +240,7 @@ packets that sampling keeps. Roll-ups begin after 95 s, and the goal for cores i
 
 | Measure | 0.6.0, at f4fdee43 | 0.5.0 | Goal |
 |---|---|---|---|
-| Wrong answers | **One untrue reason**, in one of the three runs: [reference-reason](bugs/reference-reason.md) | None | None |
+| Wrong answers | **One untrue reason**, in one of the three runs: [reference-reason](bugs/fixed/reference-reason.md) | None | None |
 | Packets decided | 99.9994% | The same | 99.9% |
 | Time to final, p99 | 2.37 s | 2.36 s | No worse |
 | Time to final, max | 2.87 to 2.94 s | 2.86 to 2.93 s | 10 s |
@@ -318,7 +318,7 @@ live again in 5 s, a backlog final in 60 s, and at most 1,024 MiB a collector. M
 
 **The promise of 10 s is broken** for 17 groups of rows just after the restart in `blackout`, after `overload`, and at single collectors in `second-fault` and `no-etcd`.
 
-`ten-sites` also filled those disks in 3 of 10 runs of other builds, with seconds of up to **38 s**. 0.6.0 [frees input sooner](bugs/K63.md), and has not been run on separate machines.
+`ten-sites` also filled those disks in 3 of 10 runs of other builds, with seconds of up to **38 s**. 0.6.0 [frees input sooner](bugs/fixed/K63.md), and has not been run on separate machines.
 The journal has [every run](separate-machines.md#after-040-rows-stay-right-and-catching-up-is-slower) and [the causes](links-between-collectors.md).
 
 ## Between 0.7.0 and 0.8.0

@@ -28,7 +28,7 @@ tests of that case showed the member never getting a new identity.
 | Empty members call each other on the peer port, and found only once most have said that they are empty | Taken |
 
 `up` took 1.1, 1.6 and 2.0 s with the roll call, against 1.8, 2.8 and 0.9 s without, alternately on a busy machine. The
-call was not authenticated until [K72](bugs/K72.md).
+call was not authenticated until [K72](bugs/fixed/K72.md).
 
 A member with no majority cannot tell who has run either: see [outside-facts-storage](outside-facts-storage.md).
 

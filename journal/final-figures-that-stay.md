@@ -31,7 +31,7 @@ In the seed that was read, two false incidents of a whole day had swallowed real
 
 ## Bursts in a long loss
 
-Two tries at [auditor-5](bugs/auditor-5.md) had been undone. The bursts that were still taken in did not pass for a carrier's loss: they only shared a site with the long one. Their paths were busy, and clean for the other 597 s.
+Two tries at [auditor-5](bugs/fixed/auditor-5.md) had been undone. The bursts that were still taken in did not pass for a carrier's loss: they only shared a site with the long one. Their paths were busy, and clean for the other 597 s.
 A path is now left out if all its bursts together are far shorter than the loss, it would have shown that loss plainly, and its share is at least a third as high. The last condition keeps a path with milder loss, of which only the worst moments stand out.
 Of 6,000 bursts none is taken in, from 375. Alone, it changes no score of the six days at 2%.
 
@@ -47,7 +47,7 @@ So the other circuit must have been in use for over 5 s longer. It has no episod
 
 ## A total that went back
 
-A total is final if no collector's digest lists an open second, so a late digest made it provisional again ([carter-8](bugs/carter-8.md)). The wait of 750 ms was a guess at their age, and was skipped if a stale digest listed a holdup.
+A total is final if no collector's digest lists an open second, so a late digest made it provisional again ([carter-8](bugs/fixed/carter-8.md)). The wait of 750 ms was a guess at their age, and was skipped if a stale digest listed a holdup.
 Each digest is now dated by the echo that came before it, and a report waits until all are newer than its question. After 3 s it says that it cannot tell, and the command tries another collector.
 Asking for digests with each status would be quicker, and would cost every reader. A provisional total behind a holdup now waits for the next digests, about half a second. A report with no total no longer waits at all.
 

@@ -4,9 +4,9 @@ After a restore, a second must not be judged again if it may have been final. A 
 
 | Rule | What it broke |
 |---|---|
-| Such a probe bars its lanes until the restore (0.7.0) | One dead edge cost 15 of 15 spooled `wan` seconds: [cooper-4](bugs/cooper-4.md). |
-| It is left out, unless a second place lacks a mark or was retired | Retirements that nobody remembered changed 32 final rows: [tanner-1](bugs/tanner-1.md). |
-| The same, on the word of any witness | A witness that was cut off first changed 33: [tanner-7](bugs/tanner-7.md). Two dead edges still cost `wan`. |
+| Such a probe bars its lanes until the restore (0.7.0) | One dead edge cost 15 of 15 spooled `wan` seconds: [cooper-4](bugs/fixed/cooper-4.md). |
+| It is left out, unless a second place lacks a mark or was retired | Retirements that nobody remembered changed 32 final rows: [tanner-1](bugs/fixed/tanner-1.md). |
+| The same, on the word of any witness | A witness that was cut off first changed 33: [tanner-7](bugs/fixed/tanner-7.md). Two dead edges still cost `wan`. |
 | **Each segment is barred by its own two ends** | Chosen. |
 
 We first looked for a better witness. There is none: probes that were all cut off and then retired hold the same as probes whose cluster died at that moment.

@@ -20,4 +20,4 @@ Fingerprints are now compared in 40 bits. One of level 1 bears the mark by chanc
 
 ## What was left alone
 
-TCP's IP ID ([cases-2](bugs/cases-2.md)), UDP's ([B135](bugs/B135.md)) and an echo's ID ([cases-7](bugs/cases-7.md)) stay as they were. Each is a choice between two kinds of traffic, and the other choice gives wrong rows for the other kind.
+TCP's IP ID ([cases-2](bugs/cases-2.md)), UDP's ([B135](bugs/fixed/B135.md)) and an echo's ID ([cases-7](bugs/fixed/cases-7.md)) stay as they were. Each is a choice between two kinds of traffic, and the other choice gives wrong rows for the other kind.

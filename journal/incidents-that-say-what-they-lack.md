@@ -4,7 +4,7 @@ Model testers found that the rows were right and the list made from them was not
 
 ## A finished incident changed
 
-Usual loss is learnt from the whole hour, so a later second can change an earlier incident. Two attempts to learn only from the past had already failed ([B65](bugs/B65.md)).
+Usual loss is learnt from the whole hour, so a later second can change an earlier incident. Two attempts to learn only from the past had already failed ([B65](bugs/fixed/B65.md)).
 So an incident is now `provisional` until its hour is final on every path. `ongoing` was not reused: users read it as "still broken", and a failover that ended a minute ago is not.
 
 How long is long enough? Made-up days of 4 sites were cut after one, two and three hours, for 25 seeds. The incidents that each cut called final were compared with those of the whole six hours. An incident that changed counts twice.
@@ -23,7 +23,7 @@ A brief blind spell after a path's last sample could turn into an incident whene
 
 ## Counts from outside an incident's time
 
-An episode has one count, and not one for each second. For a thin path whose episode stray losses had stretched ([roles-2](bugs/roles-2.md)):
+An episode has one count, and not one for each second. For a thin path whose episode stray losses had stretched ([roles-2](bugs/fixed/roles-2.md)):
 
 | Option | Trouble |
 |---|---|

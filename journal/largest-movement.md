@@ -11,9 +11,9 @@
 | Packets that make a round trip negative widen the bound | B49's 8 seeds | Of 50,000 fresh pairs (seeds from 2,000,000), delays outside their bound with no second truth went from 4 to 3, and variations from 3 to 2. Degraded pairs among healthy lanes stayed at 4,675. |
 | Two pairs of probes whose packets do not overlap in time may have a step between them | Mix 911001111 | Only bounds that are already degraded grow |
 | A silence of all a site's free taps, beyond the packets that other clocks bear out, may be a step | Mixes 214003472, 664000642 | In 664000642, 7 of 17 copies are now `repeats` |
-| chrony's error grows from its last update | [assayer-5](bugs/assayer-5.md) | Up to 120 µs a probe at a poll of 16 s, by the rule's arithmetic |
+| chrony's error grows from its last update | [assayer-5](bugs/fixed/assayer-5.md) | Up to 120 µs a probe at a poll of 16 s, by the rule's arithmetic |
 | chrony above stratum 4 is no source | A server in `local` mode | A true source at stratum 5 is refused, with the reason |
-| One early packet starts a dispute on a lane that has no other | [sifter-7](bugs/sifter-7.md) | |
+| One early packet starts a dispute on a lane that has no other | [sifter-7](bugs/fixed/sifter-7.md) | |
 
 ## What failed, and wrong guesses
 
@@ -29,7 +29,7 @@
 
 ## The remainders
 
-[B49](bugs/B49.md), [B141](bugs/B141.md) and [sifter-6](bugs/sifter-6.md) say what became of theirs.
+[B49](bugs/B49.md), [B141](bugs/B141.md) and [sifter-6](bugs/fixed/sifter-6.md) say what became of theirs.
 
 The status had been seen to name healthy edges while a site's source was lost. Live, with a source that expired, it said for 15 s that an edge's "hops leave 126 to 215 µs of error", of which 105 to 174 were the lender's drift.
 A borrower's lender is now named when its own error is over half. The jumps in delay, which we had first suspected, played no part in that run.

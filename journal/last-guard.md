@@ -50,7 +50,7 @@ We printed each false verdict's matches, missing packets and frames, slot by slo
 | 214001706, 214003869 | The lane's own tunnel brought frames in an outage | They excuse all that was due, unless they are mere keepalives (mason-1) |
 | 221000981, 221002574, 214003412 | More packets went missing just as a tunnel appeared. In the first two it also carried far more than the lane, so it passed for another's. | It excuses the flows that do not cross beside it, while its start is in the window |
 | 221002952 | A steady tunnel had just as many spare frames as some flows lacked | Those flows are excused |
-| 214003549 | Strangers, until the way back went behind a public NAT | [B16](bugs/B16.md) |
+| 214003549 | Strangers, until the way back went behind a public NAT | [B16](bugs/fixed/B16.md) |
 
 | Tried, and not kept | Why |
 |---|---|

@@ -63,7 +63,7 @@ The owed seconds travel in the beat's one set, shifted beyond the end of time. A
 
 ## Scouts go first
 
-**Problem.** Once scouts were late they stayed late ([calm-lateness](bugs/calm-lateness.md)). After `kill` at the reference load, each survivor's were late for all of the last 30 s, and it kept about 360 verdicts a second for reviews.
+**Problem.** Once scouts were late they stayed late ([calm-lateness](bugs/fixed/calm-lateness.md)). After `kill` at the reference load, each survivor's were late for all of the last 30 s, and it kept about 360 verdicts a second for reviews.
 
 We counted the CPU time of each kind of job. In calm, a collector's scouts take 8% of a core with their joins, and its verdicts 90%. So scouting was the wrong thing to give up.
 

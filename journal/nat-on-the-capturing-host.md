@@ -2,7 +2,7 @@
 
 ## The problem
 
-One tap saw each packet with a container's address and then with the host's ([the bug](bugs/nat-on-the-capturing-host.md)). The two were packets of two flows, and the first never arrived.
+One tap saw each packet with a container's address and then with the host's ([the bug](bugs/fixed/nat-on-the-capturing-host.md)). The two were packets of two flows, and the first never arrived.
 
 ## Options
 

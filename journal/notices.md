@@ -1,6 +1,6 @@
 # Telling every lane that a tap lacks packets
 
-**Problem.** A verdict reads two sites. A tap's fault often shows only on a lane to a third ([K17](bugs/K17.md), [K18](bugs/K18.md), [K41](bugs/K41.md)), and so does a moved host
+**Problem.** A verdict reads two sites. A tap's fault often shows only on a lane to a third ([K17](bugs/fixed/K17.md), [K18](bugs/fixed/K18.md), [K41](bugs/fixed/K41.md)), and so does a moved host
 ([K21](bugs/K21.md), [K100](bugs/K100.md)). Filters and bundles were missed even on the lane that showed them: of 72 model-made captures with a thinned or filtered tap, 0.6.0 fails the test on 41.
 
 **Choice.** Scouting is kept apart from judging, and its finds reach verdicts only as saved input. [The manual](../docs/leaky-taps.md) has the rules.

@@ -36,7 +36,7 @@ Each line is one model-made path of 5,000 packets/s at 1 in 16, with no loss and
 
 The least span mends more. But it hid 1 of 46 losses in a test, and read the whole window for most missing packets. It was not committed: it differs from the kept form in one division, and in stopping early.
 With 0.05% or 0.5% copies no form hid a loss.
-The kept form still let one milestone on each side decide with no margin, and so hid [1 loss of 6,357](bugs/B59.md). It now does that only where no lack falls.
+The kept form still let one milestone on each side decide with no margin, and so hid [1 loss of 6,357](bugs/fixed/B59.md). It now does that only where no lack falls.
 
 ## Not tried
 

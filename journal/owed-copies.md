@@ -7,9 +7,9 @@
 | Case | Found as |
 |---|---|
 | The receiver never joined, or joined later | B23 |
-| Its own hand-off was blind, or its probes had restarted, and another receiver's copy was taken for its own | [sawyer-12](bugs/sawyer-12.md) to [-14](bugs/sawyer-14.md), and the twists `blind-tap` and `restart` of `random_ways.py` |
-| A router had refused the sender in a way that the probe did not keep | [sifter-9](bugs/sifter-9.md), [sifter-10](bugs/sifter-10.md) |
-| A tap had too many senders to list | [surveyor-7](bugs/surveyor-7.md) |
+| Its own hand-off was blind, or its probes had restarted, and another receiver's copy was taken for its own | [sawyer-12](bugs/fixed/sawyer-12.md) to [-14](bugs/fixed/sawyer-14.md), and the twists `blind-tap` and `restart` of `random_ways.py` |
+| A router had refused the sender in a way that the probe did not keep | [sifter-9](bugs/fixed/sifter-9.md), [sifter-10](bugs/fixed/sifter-10.md) |
+| A tap had too many senders to list | [surveyor-7](bugs/fixed/surveyor-7.md) |
 
 Each had been mended in part, by one more kind of excuse.
 
@@ -49,7 +49,7 @@ A copy beside a blind hand-off was left out, which gave short counts where a tap
 
 ## A sender under another site's address
 
-Such packets are filed on another lane, and left no trace ([public-1](bugs/public-1.md)). `never_joined` covers them only until some join is seen. So a receiver traces one packet of each flow in each batch, with the site that it seemed to come from. That is about 7 bytes a flow and batch, within the share of `transit` traces.
+Such packets are filed on another lane, and left no trace ([public-1](bugs/fixed/public-1.md)). `never_joined` covers them only until some join is seen. So a receiver traces one packet of each flow in each batch, with the site that it seemed to come from. That is about 7 bytes a flow and batch, within the share of `transit` traces.
 If packets that arrive have such traces too, the other site merely sends the same data. In an outage that outlasts the window there is no such control, and a feed that another site sends byte for byte to the same group is then unknown.
 
 ## Slow leaves

@@ -4,7 +4,7 @@
 
 After [the receivers' ways](receivers-ways.md), the legs still guessed a packet's branch in five places, from whatever had arrived in the window, and a gate checked the guess afterwards.
 Of 700 fresh random networks 7 were wrong. Two seconds could read one packet differently, and so count its loss twice (seeds 3001 and 50357).
-Model testers then found [surveyor-5](bugs/surveyor-5.md), [surveyor-6](bugs/surveyor-6.md), [surveyor-9](bugs/surveyor-9.md) and [drayman-5](bugs/drayman-5.md).
+Model testers then found [surveyor-5](bugs/fixed/surveyor-5.md), [surveyor-6](bugs/fixed/surveyor-6.md), [surveyor-9](bugs/fixed/surveyor-9.md) and [drayman-5](bugs/fixed/drayman-5.md).
 
 ## The design
 
@@ -33,7 +33,7 @@ The three with false loss were then mended (900612, 900873 and 901659).
 - **Ruling out a hub's idle exit because arrivals left by another.** On one unnamed carrier that choice is a tie, so seed 3143 had false loss again.
 - **Ruling out a leg that was seen to deliver.** It may have reached one of two hubs, and not the other (seed 70420).
 - **Booking the copy that `wan` had chosen,** while the gate judged another: 10 of 500 networks had false loss.
-- **Trusting a neighbour whose own way was a tie** ([mason-7](bugs/mason-7.md)).
+- **Trusting a neighbour whose own way was a tie** ([mason-7](bugs/fixed/mason-7.md)).
 
 ## What is left
 

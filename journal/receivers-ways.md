@@ -2,7 +2,7 @@
 
 ## The problem
 
-Model testers found some 25 wrong answers with hubs, circuits and multicast in 0.7.0, such as [hubs-11](bugs/hubs-11.md) and [hubs-23](bugs/hubs-23.md). Most had one cause.
+Model testers found some 25 wrong answers with hubs, circuits and multicast in 0.7.0, such as [hubs-11](bugs/fixed/hubs-11.md) and [hubs-23](bugs/fixed/hubs-23.md). Most had one cause.
 The code guessed a receiver's branch from the packets that arrived in the window, and after 3 s of outage there are none.
 
 The project's checks missed them because the emulator shares that model. Its groups leave by one carrier for all receivers, and pass one hub at most, and it has no PIM.
@@ -15,7 +15,7 @@ The project's checks missed them because the emulator shares that model. Its gro
 | Each tap at a receiver or a hub remembers, for each group and source site, the last leave, join and arrival, with its hop limit | `probe/seal/group_memory`, `match/ways/signs` |
 | A path counts only the sightings on a chain of circuits or carriers from the source to a hand-off that takes the group | `match/ways/group_ways` |
 | A step loses a packet only if every dead end is one carrier's or one hub's. A dead end is a last sighting from which the packet could still have arrived. | [`match/legs/own_branch`](own-branch.md), called by `StepBook::add_steps` |
-| Unsampled packets follow the same ways and leaves, since [a batch names their groups](bugs/hubs-8.md) | `match/rows/unowed` |
+| Unsampled packets follow the same ways and leaves, since [a batch names their groups](bugs/fixed/hubs-8.md) | `match/rows/unowed` |
 | Copies that leave together by circuits that cannot meet are packets of their own | `strands_of` in `match/circuits` |
 
 The new signs are further entries in `Header::memberships`, under tags of their own, and use only the room that the groups leave, or one entry.
@@ -48,9 +48,9 @@ Both that are still wrong have no `circuit`. In seed 3143, a hub has two hand-of
 - **Fresh seeds still fail,** and some guesses remain: see [the next step](own-branch.md#what-is-left).
 - **A hub's way in is the hand-off with the highest hop limit.** Two hosts of one site that send to one group with different TTLs, over different carriers, can mislead that in an outage.
 - **A probe that restarts in an outage forgets that it took the group.** If another hand-off has an old sign and no leave, that one is then taken for the way.
-- **The generator** lacks copies on two carriers, loops, NAT, `auto`, thin or many groups, faults over 210 s, and late or restarted probes. `--twist` adds [four other variations](bugs/twisted-ways.md). Only two seeds go through a cluster, for reports, incidents and the order of probes. Nothing compares the probe's quick and slow paths on them.
+- **The generator** lacks copies on two carriers, loops, NAT, `auto`, thin or many groups, faults over 210 s, and late or restarted probes. `--twist` adds [four other variations](bugs/fixed/twisted-ways.md). Only two seeds go through a cluster, for reports, incidents and the order of probes. Nothing compares the probe's quick and slow paths on them.
 
 ## What a tester then broke
 
-A model tester found eleven cases that this change had made worse, from [proofer-1](bugs/proofer-1.md) on. The generator missed them because it samples 1 in 1, with no budget, no idle probe and no unseen failover.
+A model tester found eleven cases that this change had made worse, from [proofer-1](bugs/fixed/proofer-1.md) on. The generator missed them because it samples 1 in 1, with no budget, no idle probe and no unseen failover.
 The figures above are from before those fixes; after them the same two of the 400 networks are wrong.

@@ -3,7 +3,7 @@
 ## The problem
 
 After etcd and the newest blocks were lost, `recover` inferred which seconds had been final. It went by acknowledgements, by counts of owed batches, by the age of probes' folders and by the numbers of network files.
-Each fix to one inference brought a new bug: [fresh14-1](bugs/fresh14-1.md), [fresh14-4](bugs/fresh14-4.md), [seed-88100113](bugs/seed-88100113.md), [stale-founding](bugs/stale-founding.md), [fresh11-4](bugs/fresh11-4.md), [steward-2](bugs/steward-2.md), [fresh5-1](bugs/fresh5-1.md), [keeper-4](bugs/keeper-4.md).
+Each fix to one inference brought a new bug: [fresh14-1](bugs/fixed/fresh14-1.md), [fresh14-4](bugs/fixed/fresh14-4.md), [seed-88100113](bugs/fixed/seed-88100113.md), [stale-founding](bugs/fixed/stale-founding.md), [fresh11-4](bugs/fixed/fresh11-4.md), [steward-2](bugs/fixed/steward-2.md), [fresh5-1](bugs/fixed/fresh5-1.md), [keeper-4](bugs/fixed/keeper-4.md).
 About 1 `restore` seed in 400 made a final row again, because a second can be final from a batch whose receipt never came.
 
 ## The decision

@@ -1,7 +1,7 @@
 # A doubtful copy is outside `sent`
 
 **Problem.** A sighting that might be a copy was an unknown packet, and so counted in `sent`. Every doubtful case needed a guess, and either guess could be wrong
-([K16](bugs/K16.md), [K25](bugs/K25.md), [K26](bugs/K26.md), [provisional-copies](bugs/provisional-copies.md)).
+([K16](bugs/K16.md), [K25](bugs/K25.md), [K26](bugs/fixed/K26.md), [provisional-copies](bugs/fixed/provisional-copies.md)).
 
 **Decision.** Such sightings are `repeats`, and the truth lies from `sent` to `sent + repeats`. Probes record two facts that the matcher had guessed: how far a tap's copies trail, and that a record's bytes passed long before.
 

@@ -4,8 +4,8 @@
 
 A timeline had a bit for unsampled packets that vanished, and none for those that arrived. So a silent second of a sampled path could be idle, working or dead,
 and the reckoner guessed which. It had a test for chance runs of lost samples, one for gaps in a busy path, and a density of vanished packets that joined two outages.
-Each threshold traded one bug for another: [fresh12-3](bugs/fresh12-3.md) against [fresh15-3](bugs/fresh15-3.md), [row-availability](bugs/row-availability.md) against short outages,
-and [chance-gap](bugs/chance-gap.md) against a false `met`. The matcher already found the arrival, and threw it away.
+Each threshold traded one bug for another: [fresh12-3](bugs/fixed/fresh12-3.md) against [fresh15-3](bugs/fixed/fresh15-3.md), [row-availability](bugs/fixed/row-availability.md) against short outages,
+and [chance-gap](bugs/fixed/chance-gap.md) against a false `met`. The matcher already found the arrival, and threw it away.
 
 ## The design
 
@@ -21,7 +21,7 @@ and [chance-gap](bugs/chance-gap.md) against a false `met`. The matcher already 
 | A circuit that traffic left | Mark each second in which another carrier has packets. Or mark the one in which a flow moves. | The second. The first costs a sheet a second for every standby, and makes a thin path's pauses unknown. |
 | Old seconds | Reckon them anew, or keep the old code | Keep it, in `old_reckoner.cpp`. A sum across the upgrade is split after its last old second. |
 
-The counters had the same fault in another form: they rebuilt outages from seconds that came in any order, on any collector ([counter-order](bugs/counter-order.md)).
+The counters had the same fault in another form: they rebuilt outages from seconds that came in any order, on any collector ([counter-order](bugs/fixed/counter-order.md)).
 They now add each second's own state. The alerts must then tell an outage from a thin path's stray losses, and do so by how close together the down seconds are.
 
 ## What failed

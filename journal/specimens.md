@@ -5,7 +5,7 @@
 Selection hashes a datagram's IP ID, and the timestamps of a SYN that has none. Behind a device that changes those, the far tap samples other packets, so a thin flow's missing sample looks just like a loss.
 [A loss needs a control](a-loss-needs-a-control.md) took the flow's *service* as that control, and was wrong both ways:
 
-- One edited flow inside a service that otherwise crosses was false loss ([B135](bugs/B135.md), [B136](bugs/B136.md)).
+- One edited flow inside a service that otherwise crosses was false loss ([B135](bugs/fixed/B135.md), [B136](bugs/fixed/B136.md)).
 - Among [thousands of thin services](bugs/thin-services.md), none had a control, and a fifth to four fifths of plain loss was unknown.
 
 No rule at the collector could mend both, since the samples are the same. The captures differ, so the probes had to record more.

@@ -29,7 +29,7 @@ We had counted the chance for one pair, and not for 10,000 pairs in each window.
 
 The minute above has no false loss, in IPv4 and in IPv6 cut to 160 bytes, and nor has a lane of 20 packets a second. As many segments that are truly dropped are all found.
 
-This is the counted work, together with the list of [ties](bugs/public-6.md) and the [probation](vouching.md#a-probation-as-saved-input), which were not measured apart.
+This is the counted work, together with the list of [ties](bugs/fixed/public-6.md) and the [probation](vouching.md#a-probation-as-saved-input), which were not measured apart.
 
 | Load | Probe instructions | Report bytes | Collector instructions |
 |---|---|---|---|

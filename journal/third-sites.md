@@ -30,4 +30,4 @@ Only hand-offs on a carrier by which the hub saw the path are told, unless the h
 | Keep the word in the probe's folder | Argued. It helps neither a replay nor a path that takes the hub while the probe is out of reach. |
 
 **Grouping.** An incident took in any path that crossed its carrier, whatever else it crossed. Now its paths all cross the same carriers.
-A carrier's loss that also hits shared paths is therefore two incidents, though [its outage is one](bugs/B143.md). Letting a shared path join if it enters at the same hand-off would still bill the first carrier for a second fault of the same time.
+A carrier's loss that also hits shared paths is therefore two incidents, though [its outage is one](bugs/fixed/B143.md). Letting a shared path join if it enters at the same hand-off would still bill the first carrier for a second fault of the same time.

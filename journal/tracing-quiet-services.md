@@ -2,7 +2,7 @@
 
 ## The problem
 
-Selection hashes a datagram's IP ID, and the timestamps of a SYN that has none. Behind a device that changes those, the two taps draw apart ([B135](bugs/B135.md), [B136](bugs/B136.md)).
+Selection hashes a datagram's IP ID, and the timestamps of a SYN that has none. Behind a device that changes those, the two taps draw apart ([B135](bugs/fixed/B135.md), [B136](bugs/fixed/B136.md)).
 A quiet path has witnesses, and a busy service has strangers. A quiet service on a busy path had neither, so its samples read as lost. No rule in the collector can mend that: its records are just those of real loss.
 
 ## Options
@@ -10,7 +10,7 @@ A quiet path has witnesses, and a busy service has strangers. A quiet service on
 | Option | Why not |
 |---|---|
 | Select without the ID | [Measured before](selecting-by-the-id.md): 55 of 60 ranges missed the truth |
-| Wait for a server's strangers | Kept, as the second sign. At 2 datagrams a second and 1 in 16, the first missing sample often comes before any. It also [hid loss](bugs/mason-11.md). |
+| Wait for a server's strangers | Kept, as the second sign. At 2 datagrams a second and 1 in 16, the first missing sample often comes before any. It also [hid loss](bugs/fixed/mason-11.md). |
 | Call every loss of a quiet service unknown | Hides a dead flow, and each lost query to a rare server |
 | Trace at the far tap alone | A lost query's repeat has the same data and another ID, so it would excuse the loss |
 | Trace the first few packets of every service | The two ends list different ones, so a repeat or a heartbeat's next packet again looks new |

@@ -6,7 +6,7 @@
 
 | Allowance | What it hid | Now |
 |---|---|---|
-| Any number of true copies could stay in `repeats` | Mix 279 ([K26](bugs/K26.md)), mix 283, and copies behind a NAT. No row of theirs is wrong, but 0.6.0 told the copies of the last two. | 0.6.0's goal and its exceptions: 99% of the copies that are owed. |
+| Any number of true copies could stay in `repeats` | Mix 279 ([K26](bugs/fixed/K26.md)), mix 283, and copies behind a NAT. No row of theirs is wrong, but 0.6.0 told the copies of the last two. | 0.6.0's goal and its exceptions: 99% of the copies that are owed. |
 | A guessed capture's packets could be anywhere within its stated error, which is a loss wait or more | No count of a single second was checked, even where the guess was good. | They may be off only by as much as the guess truly missed. |
 
 Mix 283 leaves the copies of a capture's first 400 ms in doubt, which is right: a twin may have left before it began.

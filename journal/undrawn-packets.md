@@ -2,7 +2,7 @@
 
 ## The problem
 
-Packets that hash alike are kept all together or not at all. A flow of them was missing from its path's loss and from the range around it ([K62](bugs/K62.md), [B139](bugs/B139.md), [cases-7](bugs/cases-7.md)).
+Packets that hash alike are kept all together or not at all. A flow of them was missing from its path's loss and from the range around it ([K62](bugs/K62.md), [B139](bugs/fixed/B139.md), [cases-7](bugs/fixed/cases-7.md)).
 The row could tell only from a shortfall of a quarter. Selecting by more bytes had been tried, and gave false loss.
 
 ## Options

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A hub's lone frame is a coming, or a going whose coming was missed. The tracer chose by what the flow's other packets had done, which is wrong when a flow moves or a tap returns. Three more finds put loss on a leg that nothing showed the packet to have taken: [sawyer-5](bugs/sawyer-5.md), [sawyer-11](bugs/sawyer-11.md) and [sawyer-15](bugs/sawyer-15.md).
+A hub's lone frame is a coming, or a going whose coming was missed. The tracer chose by what the flow's other packets had done, which is wrong when a flow moves or a tap returns. Three more finds put loss on a leg that nothing showed the packet to have taken: [sawyer-5](bugs/fixed/sawyer-5.md), [sawyer-11](bugs/fixed/sawyer-11.md) and [sawyer-15](bugs/fixed/sawyer-15.md).
 
 ## The gates
 
@@ -14,7 +14,7 @@ They are in `match/legs/unicast_steps` and `StepBook::decide`. Only packets that
 | Twins' frames at a hub that saw one side are repeats of both steps | `routes` 870000070, we infer; it was not run without this gate |
 | No step loses a packet while a tap that ends it is off | sawyer-15 |
 | A leg from a sound hub loses only what was seen to come, by an exit that leads on | sawyer-11 |
-| Clocks that are sure order a hub's two sides, where the file allows either order | sawyer-5, and what was left of [mason-9](bugs/mason-9.md), with the drops in the transit |
+| Clocks that are sure order a hub's two sides, where the file allows either order | sawyer-5, and what was left of [mason-9](bugs/fixed/mason-9.md), with the drops in the transit |
 | A packet whose host may have moved to the hub is a repeat of the transit | Mix 430000108 |
 
 In 300 mixes with one or two hubs and a faulty tap there, 4 had a wrong row before and 1 after. In that one a tap misses both sides of a packet unawares. Of the loss that was owed, 99.994% was found both times.
@@ -34,9 +34,9 @@ Lasting repeats gave no incident and no verdict. But `way_unknown` names the row
 
 ## A hub's balancer
 
-[assayer-6](bugs/assayer-6.md) asked the hub only about many packets of one server, or after 14 s of silence, so that `wan` would seldom wait for it. That chose time over the truth. The hub is now asked about the last packets of any datagram flow.
+[assayer-6](bugs/fixed/assayer-6.md) asked the hub only about many packets of one server, or after 14 s of silence, so that `wan` would seldom wait for it. That chose time over the truth. The hub is now asked about the last packets of any datagram flow.
 **The cost:** while a hub's probe is away, `wan` waits in each second in which a thin flow lost its last datagram, and throughout the outage of a one-way path.
-[chandler-7](bugs/chandler-7.md) needed a control, or a hub's failure would hide the outage that it causes: TCP flows that die together with the datagrams show a drop. A first version asked for a TCP server that vanished whole, and mix 871495 had none.
+[chandler-7](bugs/fixed/chandler-7.md) needed a control, or a hub's failure would hide the outage that it causes: TCP flows that die together with the datagrams show a drop. A first version asked for a TCP server that vanished whole, and mix 871495 had none.
 
 ## The backbone
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Thirteen fresh mixes, and what was left of [mason-10](bugs/mason-10.md), called packets lost that had arrived in an encrypted tunnel (B13, B14, B17, [K16](bugs/K16.md)).
+Thirteen fresh mixes, and what was left of [mason-10](bugs/fixed/mason-10.md), called packets lost that had arrived in an encrypted tunnel (B13, B14, B17, [K16](bugs/K16.md)).
 [Cover](cover.md) and the [last guard](last-guard.md) excuse a packet only if the tunnel's frames pass a test of chance. Each round moved those bars, and each round's fresh mixes found cases just below them.
 A VPN user beside some loss and a few flows in a tunnel can give the very same captures, so no bar is safe. Only the operator knows which it is.
 

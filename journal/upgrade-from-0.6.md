@@ -20,7 +20,7 @@ At 987c8e6a, on a busy machine, all 22 scripts from 0.6.0's trial hold, and 90 o
 
 | Script | Outcome |
 |---|---|
-| storage-3 | [Broken in one run of nine](bugs/storage-3.md) |
+| storage-3 | [Broken in one run of nine](bugs/fixed/storage-3.md) |
 | readers-7 | No verdict. It waits for seconds to expire, but six replayed hours now fill less than one page of blocks. A copy that replays twenty hours holds. |
 | alerts-3 | No verdict. It needs a NAT to make packets unknown, and those are now paired. |
 | readers-8 | No verdict, and it was not required to hold |

@@ -5,7 +5,7 @@ We knew from random mixes and from model testers' scripts.
 
 ## A caught tap and an outage
 
-In mix 553002660 two hand-offs begin to leak 0.7 s before an outage stops all arrivals, and go on leaking what leaves. [B16](bugs/B16.md) said that the mix held no sign. That was wrong: one lane had 70 strangers.
+In mix 553002660 two hand-offs begin to leak 0.7 s before an outage stops all arrivals, and go on leaking what leaves. [B16](bugs/fixed/B16.md) said that the mix held no sign. That was wrong: one lane had 70 strangers.
 A stranger is a known miss only if its flow is seen again, and the outage prevented that for the last 29. The packets that passed *between* those 29 then cleared the tap, at 4.83 s.
 
 | Change | 553002660 | The same with a 17 s outage | Cost |
@@ -65,7 +65,7 @@ A way back may also exist and show nothing. We tried three meanings of that.
 The counted work of both scenarios moved by under 1.5%, and etcd's writes by 2.
 
 500 thin mixes with a leak, from 932000000, then had one false loss, which the release before has too. In 932001256 a router answers a ping as the captures begin, and only the hand-off sees that. An answer that the edge may have missed while blind was no sign at all. It now makes the ping `inconclusive`.
-The other late change is for [senders that stall](bugs/capture-3.md).
+The other late change is for [senders that stall](bugs/fixed/capture-3.md).
 
 ## Answers that show nothing
 
@@ -90,5 +90,5 @@ On one fibre of several, a hole counted only from 25 frames on ([B24](bugs/B24.m
 
 ## Mirrors between sites
 
-A standby that sees only a mirror cannot tell whose it is ([B45](bugs/B45.md)). Opening it turned 20 losses into deliveries. Shutting it silently would give a tap that it does feed nothing but loss.
+A standby that sees only a mirror cannot tell whose it is ([B45](bugs/fixed/B45.md)). Opening it turned 20 losses into deliveries. Shutting it silently would give a tap that it does feed nothing but loss.
 So without `mirror_from` it stays shut and the tap is blind, and the warning gives both lines. A tap with no partner cannot be a standby, and needs no key.

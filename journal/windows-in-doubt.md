@@ -1,8 +1,8 @@
 # A maintenance window takes a path whole, not at all, or in doubt
 
 **Problem.** A path leaves by Blue for a site that has Blue and Red. In Red's window, should its lost packets be left out? Reports voted minute by minute on the
-way that deliveries had lately taken. Each change to the vote mended one story and broke another: [window-ways](bugs/window-ways.md), [fresh8-4](bugs/fresh8-4.md),
-[fresh12-2](bugs/fresh12-2.md), [fresh15-2](bugs/fresh15-2.md), [record6-2](bugs/record6-2.md). Sending the lost packets the other way gives the same captures, so no vote can be right.
+way that deliveries had lately taken. Each change to the vote mended one story and broke another: [window-ways](bugs/fixed/window-ways.md), [fresh8-4](bugs/fixed/fresh8-4.md),
+[fresh12-2](bugs/fixed/fresh12-2.md), [fresh15-2](bugs/fixed/fresh15-2.md), [record6-2](bugs/fixed/record6-2.md). Sending the lost packets the other way gives the same captures, so no vote can be right.
 
 **Decision.** The store leaves rows out only by time, sites, `from` and its carrier, which every roll-up keeps exactly. The report reads each line's deliveries
 around the window once. If they took both ways, or there were none, the window's time is summed apart and enters only the ranges.

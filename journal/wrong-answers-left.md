@@ -13,13 +13,13 @@ Tests are in `tests/known`.
 | Bug | When | Test |
 |---|---|---|
 | [B22](bugs/B22.md), left | A rare edit, where the two taps' counts do not compare | `test_b22_*`. Of its five cases, only overtaking has one. |
-| [B135](bugs/B135.md), [B136](bugs/B136.md), left | One edited flow inside a busy service, on such a path | `test_b135_*`. No test of SYNs. |
+| [B135](bugs/fixed/B135.md), [B136](bugs/fixed/B136.md), left | One edited flow inside a busy service, on such a path | `test_b135_*`. No test of SYNs. |
 | [B27](bugs/K34.md) | Small segments that a NIC merges with a true checksum, in a file or stream. The captures differ, so it is no case of two truths. | `test_b27_*` |
-| [capture-3](bugs/capture-3.md), left | A fibre's dark spell that lies mostly in a stall: 2 of 40 seeds, from 19 | `test_capture_3_*` |
+| [capture-3](bugs/fixed/capture-3.md), left | A fibre's dark spell that lies mostly in a stall: 2 of 40 seeds, from 19 | `test_capture_3_*` |
 | [B19](bugs/B19.md), left | A leak that only a lesser lane shows, while that lane's site is away; or a way back that shows nothing | `test_b19_*`. No test of the second. |
-| [B16](bugs/B16.md), left | In an outage, a caught tap is trusted again after 60 s, or when its lane's collector restarts. On a quiet lane, or if every flow has one packet, no probation begins. | Mix `b16-*`, and two `test_b16_*`. No test of the quiet lane. |
+| [B16](bugs/fixed/B16.md), left | In an outage, a caught tap is trusted again after 60 s, or when its lane's collector restarts. On a quiet lane, or if every flow has one packet, no probation begins. | Mix `b16-*`, and two `test_b16_*`. No test of the quiet lane. |
 | Mix 971000194, left | A host [moves just before an outage](hosts-elsewhere.md#a-move-just-before-an-outage), and under four of its sampled packets are overtaken: 18 of 180 variants, from 27. The mix itself is mended. | Mix `moved-host-false-loss-*` |
-| [chandler-7](bugs/chandler-7.md), left | A balancer moves all of a path while the hub is blind | No test |
+| [chandler-7](bugs/fixed/chandler-7.md), left | A balancer moves all of a path while the hub is blind | No test |
 | [gleaner-1](bugs/gleaner-1.md), left | A hub's NAT takes over just as the hub's own like stops | No test |
 
 ### Wrong counts, steps and rows
@@ -28,9 +28,9 @@ Tests are in `tests/known`.
 |---|---|---|
 | Mixes 971000023, 162; 204; 051, 176, 211 | A moved host's answers are in a leg; a short count; false duplicates | Mixes `moved-host-answers-*`, `hub-short-count-*`, `hub-false-duplicates-*` |
 | [B38](bugs/B38.md) | Only a hub sees a path's packets. Its steps have no row. | `test_b38_*` |
-| [public-6](bugs/public-6.md), left | Packets that leave in one microsecond under different DSCPs have no order. It needs a field in the batch. | `test_public_6_*` |
+| [public-6](bugs/fixed/public-6.md), left | Packets that leave in one microsecond under different DSCPs have no order. It needs a field in the batch. | `test_public_6_*` |
 | A wrong `fed_by` | One that packets cannot contradict misplaces loss. One that they contradict is ignored, and nothing names it. | No test |
-| [glazier-3](bugs/glazier-3.md), left | IPFIX counts two receivers' different parts of a step as the larger | No test |
+| [glazier-3](bugs/fixed/glazier-3.md), left | IPFIX counts two receivers' different parts of a step as the larger | No test |
 
 The 971 mixes come from `scenarios/mix.py m 250 --first 971000000 --routes 1 --nats 0.2`. Of those, 14 had a wrong row at 0.8.0, and 11 are left. The default is `--routes 0`, so ordinary sweeps miss them.
 
@@ -41,19 +41,19 @@ The 971 mixes come from `scenarios/mix.py m 250 --first 971000000 --routes 1 --n
 | [B49](bugs/B49.md), left | Seeds 2002169 and 2006744 of `score_random_lane`. Not traced. | No test |
 | B54 | A stream with no source, whose writer is late, states 51 ms and can be 805 ms off. Not attempted. | No test expects better |
 | [B141](bugs/B141.md), left | The third site is cut off, or the loss wait is under 2 s | No test |
-| [sifter-6](bugs/sifter-6.md), [delays-8](bugs/delays-8.md), left | A notice against a source ends once its path is idle; a hub's other paths get none. Not attempted. | No test |
+| [sifter-6](bugs/fixed/sifter-6.md), [delays-8](bugs/fixed/delays-8.md), left | A notice against a source ends once its path is idle; a hub's other paths get none. Not attempted. | No test |
 | Group mixes 880050, 880365 | A hub's tap misses frames unawares in a thin group. A delay is timed to the wrong frame, and `ingress` counts one too many. | Mixes `group-too-thin-*` |
 
 ### Reports and incidents
 
 | Bug | When | Test |
 |---|---|---|
-| [B65](bugs/B65.md), left | On thin paths that always lose 2%, final incidents change: 17 differences among 1,027 | `test_b65_*` |
-| [upkeep-6](bugs/upkeep-6.md), left | A collector that restarts forgets an undeclared group | No test |
+| [B65](bugs/fixed/B65.md), left | On thin paths that always lose 2%, final incidents change: 17 differences among 1,027 | `test_b65_*` |
+| [upkeep-6](bugs/fixed/upkeep-6.md), left | A collector that restarts forgets an undeclared group | No test |
 | A tunnel's own loss | It is hidden by the carrier's smaller loss, if the tunnel's frames are sampled too thinly | No test |
 | A partial failover | It is listed only once it is back | No test |
-| [K50](bugs/K50.md), [auditor-3](bugs/auditor-3.md), [auditor-5](bugs/auditor-5.md), [fresh12-4](bugs/fresh12-4.md), [fresh15-3](bugs/fresh15-3.md), left | Incidents that are mistimed, joined, split or hidden. Nobody took them. Thin paths are now named as unjudged. | No test, but for auditor-5's published rate |
-| [carter-8](bugs/carter-8.md), left | A digest that is over 750 ms late still makes a final total provisional | No test |
+| [K50](bugs/fixed/K50.md), [auditor-3](bugs/fixed/auditor-3.md), [auditor-5](bugs/fixed/auditor-5.md), [fresh12-4](bugs/fixed/fresh12-4.md), [fresh15-3](bugs/fixed/fresh15-3.md), left | Incidents that are mistimed, joined, split or hidden. Nobody took them. Thin paths are now named as unjudged. | No test, but for auditor-5's published rate |
+| [carter-8](bugs/fixed/carter-8.md), left | A digest that is over 750 ms late still makes a final total provisional | No test |
 | [B61](bugs/B61.md) | A stream may have skipped rows. Seen once. | No test |
 
 ### Untrue reasons, and healthy probes that are named
@@ -62,7 +62,7 @@ The 971 mixes come from `scenarios/mix.py m 250 --first 971000000 --routes 1 --n
 |---|---|---|
 | `simulate --seeds 880000569` | A served row's reason differs from the one that the saved batches give. Not attempted. | No test |
 | Mix 977000656, with `--no-background --routes 0.3` | `not_capturing` at a hub's probes, in `end_to_end`. **New since 0.8.0.** | No test |
-| [B59](bugs/B59.md), seed 2 | The rule of ordinals calls 1 real loss of 6,357 `inconclusive`. **New since 0.8.0.** | `test_b59_*` |
+| [B59](bugs/fixed/B59.md), seed 2 | The rule of ordinals calls 1 real loss of 6,357 `inconclusive`. **New since 0.8.0.** | `test_b59_*` |
 | A report beside a dead hand-off | The healthy carrier's line also says "no hand-off saw some packets" | No test |
 | Group mix 850682 | `tap_silent` | No test |
 | Mixes 920000204 and 209, with `--detours 0.7 --undeclared 0.5`; 922000353 and 568, with `--detours 1 --undeclared 0.7` | `address_moved` and others, as at 0.8.0 | No test |
@@ -83,7 +83,7 @@ The 971 mixes come from `scenarios/mix.py m 250 --first 971000000 --routes 1 --n
 | Backbone seeds 60623 and 7311 | They are right through `scenarios`, and were not run live | No test of their own |
 | Backbone seed 60622 | Its 2 false duplicates did not show through `scenarios`, even at 0.8.0 | No test |
 | Backbone seed 60631 | Not run | No test |
-| [trailing-copies](bugs/trailing-copies.md) | 300 fresh mixes have no wrong count. Its five old mixes were not kept. | No test |
+| [trailing-copies](bugs/fixed/trailing-copies.md) | 300 fresh mixes have no wrong count. Its five old mixes were not kept. | No test |
 | A tunnel on a standby's two-ended circuit | The emulator can make one, with `--routes` and `--detours`, and only the older rules guard it. No such mix was swept. | No test |
 
 ## The 127 tests

@@ -63,7 +63,7 @@ We counted one collector's jobs in three runs of `ten-sites` at the reference lo
 
 **Causes.**
 
-8. Scouts were late from the return on, since they ran only on spare threads ([calm-lateness](calm-lateness.md)).
+8. Scouts were late from the return on, since they ran only on spare threads ([calm-lateness](fixed/calm-lateness.md)).
 9. The backlog got 5 to 10% of a core on a collector that was not late. Early tries filled its threads, and readers had the backlog's own seconds judged for them, which took up to 58% of a core.
 10. Nearly all of the backlog was judged twice.
 11. A collector near its memory budget took the backlog's reports at a trickle, though the seconds that waited for them held more memory than they would.

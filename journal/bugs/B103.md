@@ -1,7 +1,7 @@
 # B103: losing one collector of three makes results late
 
 State: fixed on 4 cores a collector. `kill` [keeps the 10 s, its samples and its memory](../earlier-figures.md#between-070-and-080), though with only 6 to 30 MiB to spare. It was not timed again on 2 cores.
-The one path that still fell short was [another bug](a-later-stage-hides-a-lost-twin.md).
+The one path that still fell short was [another bug](fixed/a-later-stage-hides-a-lost-twin.md).
 
 Found by the project's own runs, and repeated by a model tester: 24 to 35 s to final at the reference load, where 0.6.0 took about 3.
 
@@ -23,7 +23,7 @@ Found by the project's own runs, and repeated by a model tester: 24 to 35 s to f
 
 ## The survivors' memory
 
-**Causes.** Their scouts stayed late, so verdicts were kept and judged twice ([calm-lateness](calm-lateness.md)). And for 30 s after any lateness no freed page was returned, which held 140 to 300 MiB.
+**Causes.** Their scouts stayed late, so verdicts were kept and judged twice ([calm-lateness](fixed/calm-lateness.md)). And for 30 s after any lateness no freed page was returned, which held 140 to 300 MiB.
 
 **Fix.** Scouts go first, and freed pages are returned twice a second even then. In one run the worst time fell from 5 s to 3, and the peak from 1,334 MiB to 1,001. That run also cut the archive's caches, which a profile then showed to hold next to nothing.
 

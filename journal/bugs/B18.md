@@ -1,6 +1,6 @@
 # B18: a hub's mirror puts a packet that the hub dropped on the next leg
 
-State: false loss fixed. The mix still counts repeats too many ([B33](B33.md)).
+State: false loss fixed. The mix still counts repeats too many ([B33](fixed/B33.md)).
 
 A model found it with `scenarios/mix.py`, as `hub-twins-or-copies-242001871`.
 

@@ -2,7 +2,7 @@
 
 State: fixed, by [listing every way](../possible-ways.md). The rest of this entry is how it stood before.
 
-Models found it with the emulator. Of 800 mixes from `scenarios/group_mix.py`, 142 have a wrong row (162 before [moved-groups](moved-groups.md)), and eight have false loss. None of them names its circuits.
+Models found it with the emulator. Of 800 mixes from `scenarios/group_mix.py`, 142 have a wrong row (162 before [moved-groups](fixed/moved-groups.md)), and eight have false loss. None of them names its circuits.
 
 | Kind | What shows | Why |
 |---|---|---|

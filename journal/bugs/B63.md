@@ -2,7 +2,7 @@
 
 State: no fix.
 
-The project's own runs found it: see [K48](K48.md) and [K49](K49.md).
+The project's own runs found it: see [K48](fixed/K48.md) and [K49](K49.md).
 
 **Why there is no fix.** An outage in which nothing is sent gives the captures of a healthy path whose senders pause. With two packets sent, they are those of two stray losses in a pause. Calling such time down would breach every idle path.
 A sampled path's pause is suspect for the same reason, so a path that works in bursts stays `inconclusive`. That claims nothing false.

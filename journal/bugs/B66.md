@@ -2,7 +2,7 @@
 
 State: open.
 
-Model testers found them: see [desk-11](desk-11.md), [paper-3](paper-3.md), [fresh8-7](fresh8-7.md) and [windows in doubt](../windows-in-doubt.md).
+Model testers found them: see [desk-11](fixed/desk-11.md), [paper-3](fixed/paper-3.md), [fresh8-7](fresh8-7.md) and [windows in doubt](../windows-in-doubt.md).
 
 | Case | State | Test |
 |---|---|---|

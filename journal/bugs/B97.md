@@ -2,7 +2,7 @@
 
 State: no fix for the reader. The first start is fixed.
 
-From the project's own list, as what [K66](K66.md) and [ledger4-3](ledger4-3.md) left.
+From the project's own list, as what [K66](fixed/K66.md) and [ledger4-3](fixed/ledger4-3.md) left.
 
 **The reader.** Until it is answered, its request is the same as its crowd's, from the same address. It costs time only. `Routes.WithNoRoomNoCrowdKeepsANewReaderWaiting` covers every reader that can be told apart.
 

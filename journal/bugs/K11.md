@@ -1,6 +1,6 @@
 # K11: clocks that were ahead from the start closed time that was yet to come
 
-State: fixed, but for one case that [history-7](history-7.md) leaves.
+State: fixed, but for one case that [history-7](fixed/history-7.md) leaves.
 
 Found by the simulation. With no right clock to outvote them, collectors closed an ended or retired probe's time up to their own present.
 

@@ -3,7 +3,7 @@
 State: no fix.
 
 Found by the project's own runs. Asking for rolled-up rows closes the minutes or hours around a replay. And of a second set of captures, one that starts over 30 s after the last can come too late.
-The probe warns, and [exits with 1](B5.md).
+The probe warns, and [exits with 1](fixed/B5.md).
 
 **Cause.** A file declares the time before and after it unknown, and nothing tells the cluster that another file for that time will follow.
 

@@ -2,7 +2,7 @@
 
 State: its listed mixes are fixed or limits, and fresh ones can still be wrong.
 
-The project's own runs found it: 34 of 30,000 at 0.5.0. The checker has since lost excuses ([K89](K89.md), [K91](K91.md)), and the mixes have grown harder ([K87](K87.md)).
+The project's own runs found it: 34 of 30,000 at 0.5.0. The checker has since lost excuses ([K89](fixed/K89.md), [K91](fixed/K91.md)), and the mixes have grown harder ([K87](fixed/K87.md)).
 
 | 2,500 full mixes | Wrong | Only an untrue reason | False loss | Other | Short |
 |---|---|---|---|---|---|
@@ -15,9 +15,9 @@ No fix was made for a mix of the last row, and none of them has a delay outside 
 and two with good clocks degraded. We ran 29 of the 30 at 1f826ec too, and all were wrong there. So the rate is no lower than it was: each fix mends one mix in a thousand or fewer.
 Of 352 mixes from 5000000 with three faults and a trailing tap, 6 were wrong and 4 are.
 
-The untrue reasons are all `inconclusive`, and those traced are [background](background.md)'s. Most of the false loss is beside a leaky tap ([K17](K17.md), [K18](K18.md)).
+The untrue reasons are all `inconclusive`, and those traced are [background](background.md)'s. Most of the false loss is beside a leaky tap ([K17](fixed/K17.md), [K18](fixed/K18.md)).
 
-**Fixed.** [K27](K27.md), [K42](K42.md), and these:
+**Fixed.** [K27](fixed/K27.md), [K42](fixed/K42.md), and these:
 
 | Mix | Cause | Test |
 |---|---|---|
@@ -39,7 +39,7 @@ The test is `a-fast-edge-hides-that-a-late-copy-left-before-the-window`.
 
 **Witnesses that only one side counted** (14000397). A witness is missing if its own probe listed it, but a stranger only if every near probe would have. One of two hand-offs had just too
 many frames to list any in half of its slots. Behind a firewall that edits TCP the lane then had 1,571 missing packets for 255 strangers, and flows with so few strangers passed for dead. Where the near stage lists
-unevenly, only samples were then weighed against the strangers. Of 150 mixes made for it, 10 had false loss and none has. 99.785% of their owed losses are found, where 99.802% were. [fresh9-1](fresh9-1.md) narrowed that rule.
+unevenly, only samples were then weighed against the strangers. Of 150 mixes made for it, 10 had false loss and none has. 99.785% of their owed losses are found, where 99.802% were. [fresh9-1](fixed/fresh9-1.md) narrowed that rule.
 The tests are `a-sibling-lists-no-witnesses-*`.
 
 The last three of those in the table came from 3,051 mixes chosen for 40 packets a second with twins or copies, from 13000000. They took those with a wrong row from 33 to 26, and the short ones from 146 to 118, and made none worse.
@@ -49,9 +49,9 @@ In most of the 26 a thin tap leaks, and misses a twin or an arrival.
 
 | Mix | What happens |
 |---|---|
-| 14000526, 21003147, 21004280, 14002375 | A tap leaks at 40 packets a second ([K18](K18.md)). Each is right once the leak is taken out. Taking out another fault mends only 14002375, without its pings. |
-| 21005098 | An edge begins to leak while its way back is in an outage ([K17](K17.md)). It takes both. |
-| 14001844, 9101685 | One of two taps leaks beside 10% loss, on a lane of 12 flows ([K17](K17.md)). Only taking out the leak mends them. |
+| 14000526, 21003147, 21004280, 14002375 | A tap leaks at 40 packets a second ([K18](fixed/K18.md)). Each is right once the leak is taken out. Taking out another fault mends only 14002375, without its pings. |
+| 21005098 | An edge begins to leak while its way back is in an outage ([K17](fixed/K17.md)). It takes both. |
+| 14001844, 9101685 | One of two taps leaks beside 10% loss, on a lane of 12 flows ([K17](fixed/K17.md)). Only taking out the leak mends them. |
 | 7709760 | False loss, since traced and fixed ([K44](K44.md)). |
 | 7706938 | One heartbeat too many is delivered, beside packets that take up to 2.5 s. No fix was tried. |
 | 14001085 | Two rows with good clocks are degraded, at a hand-off whose copies trail beside two carriers. No fix was tried. |

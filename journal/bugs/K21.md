@@ -12,7 +12,7 @@ A subnet that moves just before an outage is unchanged.
 
 **Test.** `LittleTraffic.AnAnswerSecondsEarlierShowsThatAHostIsElsewhere`.
 
-**The open case** is `test_k21_one_host_that_moves_away_is_not_loss`. Only the third site's tap tells it from a host route that drops everything, and reading that would make every lane wait for every site. Waiting only when a host gets nothing is no better: most lanes always have a dead host that somebody polls. The [counts between matches](K19.md) cannot help, since the packets do fail to arrive.
+**The open case** is `test_k21_one_host_that_moves_away_is_not_loss`. Only the third site's tap tells it from a host route that drops everything, and reading that would make every lane wait for every site. Waiting only when a host gets nothing is no better: most lanes always have a dead host that somebody polls. The [counts between matches](fixed/K19.md) cannot help, since the packets do fail to arrive.
 
 **Failed attempt.** It was built and run, and not kept. A probe named, among its `outside` ends, the destinations of frames between two other sites. When a host lost two packets and got
 no more while its path worked, the verdict waited for every other site's probes, and gave `address_moved` if one named that host.

@@ -9,7 +9,7 @@ The emulator's rate swings by 40% from tick to tick, so such holes come far more
 
 **Tried.** We measured how far a tap's rate swings between spells of 20 ms, beyond chance, and judged a hole at the low end of that swing. It mends this mix. It does not mend 7703608, where all traffic ebbs at once.
 Of 30 runs with a real blink of 5 to 12 ms, swinging traffic and an encrypted way back, 7 then had false loss, where 6 had. Real traffic swings more than the emulator's, so the bar would nearly always be doubled.
-A false loss is worse than an untrue reason in one mix of 30,000 ([probes-2](probes-2.md)), so we took it out.
+A false loss is worse than an untrue reason in one mix of 30,000 ([probes-2](fixed/probes-2.md)), so we took it out.
 
 **Test.** `tests/known/mixes/k29-*`.
 

@@ -9,7 +9,7 @@ fixed wherever a witness is heard in time, and a follower is always told. For th
 
 **Fix.** The probes do. If no collector has stayed up, `recover` waits up to 10 s for them before it rebuilds etcd. If they have had reports
 acknowledged that no disk holds, at two looks 4 s apart, the disks went back, and it goes on as after a restore
-([operator-6](operator-6.md)): the time is closed and named, and heights skip.
+([operator-6](fixed/operator-6.md)): the time is closed and named, and heights skip.
 
 Skipping whenever no collector has stayed up was considered and dropped. That is also the state after a plain blackout with etcd lost, where
 nothing is gone. Each skip leaves two pages a shard that are never sealed, and with no probe heard it would name all open time as lost, for
@@ -20,7 +20,7 @@ keep the furthest in their spools, and return it. An etcd with fewer blocks was 
 cluster by lying.
 
 - A collector that starts takes etcd for current only once it has heard a peer that is up to date, or milestones from half of the probes that were at work, or for 8 s.
-  It was thought that only input from a probe can take a chain far, but a reader or one block is enough (`restore` seed 62044083, and see [K6](K6.md)).
+  It was thought that only input from a probe can take a chain far, but a reader or one block is enough (`restore` seed 62044083, and see [K6](fixed/K6.md)).
 - When heights are skipped, `recover` also closes the seconds whose input the old disks had. A probe with an older backlog cannot show that those were final, and they were judged again.
   Seconds that are named and still open have no provisional rows.
 - A cursor carries 16 bits of each block's hash, so a follower on another chain is told on every page, and is not moved on.
@@ -36,7 +36,7 @@ In that seed's trace, second 9 is served as final at 10.5 s, while two collector
 Seed 82023371 is the same: with two of five collectors away, no batch after 10.5 s was acknowledged, and one shard that had its copies made second 11 final. So is 91000928.
 Holding each row until its probes have confirmed their receipts would let a probe that dies stop rows whose input is safe. That was not built.
 A witness that is away looks like a probe that has died, and beside a dead probe the other sites' rows are due in 10 s. A model tester's probes that were held back for 6 to 8 s are that case: waiting longer only moves its edge.
-A backup of the first chain is then refused ([second-11](second-11.md)), so no second counts twice.
+A backup of the first chain is then refused ([second-11](fixed/second-11.md)), so no second counts twice.
 
 **Cost.** After all collectors have restarted with most probes away, the cluster is ready 8 s later. `recover` takes up to 10 s longer while some probe is not heard. Milestones take about 35 bytes a second on a probe's link.
 A cursor grows by about 12 characters a shard.

@@ -2,6 +2,6 @@
 
 State: no broken promise.
 
-Found by the project's own runs. No output and cursor can be saved in one step, so a crash must repeat or skip, and it repeats. UDP has no acknowledgement. Both are as documented. What was worse is fixed: [readers-1](readers-1.md) and [readers-4](readers-4.md).
+Found by the project's own runs. No output and cursor can be saved in one step, so a crash must repeat or skip, and it repeats. UDP has no acknowledgement. Both are as documented. What was worse is fixed: [readers-1](fixed/readers-1.md) and [readers-4](fixed/readers-4.md).
 
 Test: none.

@@ -7,7 +7,7 @@ Recorded from the project's own runs, up to 0.5.0. The README's figure was narro
 **How it shows.** A probe that sees about 2,000 packets/s, at 1 in 16, sent 195 bytes for each record: 108 kB for 554.
 
 **Cause.** A batch's header, hop samples and witnesses do not shrink with its records. A quiet direction lists its unsampled packets as witnesses, at 9 bytes each and up to 37 kB/s.
-They stay within the link's 1%, and `plan` now counts them ([tools-5](tools-5.md)).
+They stay within the link's 1%, and `plan` now counts them ([tools-5](fixed/tools-5.md)).
 
 **Why not.** A probe must vouch for its time whether or not it has records, so no bound for each record can hold for all probes.
 

@@ -6,9 +6,9 @@ A model tester saw it in the code, and it then showed on real processes. With th
 `settings_differ`. With the collectors in no site, the same 395 were lost. Deliveries were the same in both.
 
 **Cause.** No probe samples a collector's traffic, so the addresses of those that lie in a site were part of the fingerprint. It was the same mistake as what is left of
-[ledger-5](ledger-5.md): one fingerprint stands for all flows, though the two ends differ on only a few.
+[ledger-5](fixed/ledger-5.md): one fingerprint stands for all flows, though the two ends differ on only a few.
 
-**Tried, and undone.** Judging the lane by the packets that match ([ledger-5](ledger-5.md)) found this loss, but gave false loss where the settings differ in other ways.
+**Tried, and undone.** Judging the lane by the packets that match ([ledger-5](fixed/ledger-5.md)) found this loss, but gave false loss where the settings differ in other ways.
 
 **The fix.** The addresses have left the fingerprint. That alone would make false loss of the new collector's traffic, which one end samples and the other does not.
 So each batch has a mark of the collectors that it left out. While two stages' marks differ, the flows that the marks fit are neither lost nor strangers.

@@ -2,7 +2,7 @@
 
 State: fixed as far as it could be traced.
 
-A model tester's check of the clients' record, `tests/finds/carter/record.py --seed 627268 --round three`, found it in one run on a busy machine.
+A model tester's check of the clients' record, `tests/rig/record_under_faults.py --seed 627268 --round three`, found it in one run on a busy machine.
 
 - **Severity:** low. Only that field changed.
 - **Promise:** P5. The run had many faults at once, among them two wipes of the line's probe and one of a collector.

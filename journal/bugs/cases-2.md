@@ -14,4 +14,4 @@ A model tester found it, and read the cause in the code.
 But the captures do not fit one truth only. Of 20 queries that were lost, and whose repeats arrived by an untapped way, 18 were delivered with a delay of 1 s. So were 90 of 100 datagrams that a sender sent twice. All had been unknown, so it was not kept.
 It did nothing for TCP, whose core holds the ID. Changing that parts old probes from new ones.
 
-**Test.** `tests/finds/cases/cases-2.py`. `test_redrawn.py` has the two truths.
+**Test.** `tests/finds/nat/firewall_changes_ip_ids.py`. `test_redrawn.py` has the two truths.

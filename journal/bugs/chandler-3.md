@@ -4,12 +4,12 @@ State: fixed, but for what was hidden before.
 
 A model tester found it, and read the cause in the code.
 
-- **Severity:** medium to low. Hidden loss, with an untrue reason. It widens the limit of [mason-2](mason-2.md).
+- **Severity:** medium to low. Hidden loss, with an untrue reason. It widens the limit of [mason-2](fixed/mason-2.md).
 - **Promise:** P42, P47. One ordinary fault.
-- **Shows:** a host sends each datagram, with no IP ID, to a server beyond the hub, and 0.3 s later to one at the hub. The hub drops the first flow, which is all that its path has. After 14 s all of it is `packets_rewritten`: 552 of 1,306. Before the second fix of [assayer-6](assayer-6.md) all were lost. Beside other traffic 1,153 are hidden, as they were before. 0.7.0 finds all in both cases.
+- **Shows:** a host sends each datagram, with no IP ID, to a server beyond the hub, and 0.3 s later to one at the hub. The hub drops the first flow, which is all that its path has. After 14 s all of it is `packets_rewritten`: 552 of 1,306. Before the second fix of [assayer-6](fixed/assayer-6.md) all were lost. Beside other traffic 1,153 are hidden, as they were before. 0.7.0 finds all in both cases.
 - **Cause:** `has_one_server_that_gets_nothing` (src/match/fate/loss/redirected.cpp) now has such an outage ask the hub, which takes the other copy's trace for a redirection. `add_fanned_out_flows` lists only copies that leave in one slot.
 
-**Test.** `tests/finds/chandler/chandler-3.py`, also with `--busy`.
+**Test.** `tests/finds/hubs/hub_gets_the_same_datagrams_later.py`, also with `--busy`.
 
 **Fix.** With nothing crossing, the hub must have some packet for both sites in one slot. A copy that its sender made so close in time is listed at the source. `test_a_paths_only_flow_is_lost_though_its_sender_gives_the_hub_the_same_bytes_later` fails without it.
 

@@ -12,4 +12,4 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 **Why it is hard.** A removed probe must still deliver what it captured while it was listed, so it cannot simply be told to stop. Its neighbour would have to keep to the old share for as long as the collectors hear the removed one,
 and no message says that. Stop a probe when you take it out of the file.
 
-**Test.** `tests/finds/courier/courier-5.py`.
+**Test.** `tests/finds/probes/removed_probe_keeps_the_budget.py`.

@@ -13,4 +13,4 @@ A model tester found it, and read the cause in the code.
 Probably what is left is sent before the first pong, since a probe reports right behind its hello. `overload` seed 2 was also late with it, so it was not kept.
 A whole fix would have the collector's banner name the directory, or cost every return a round trip.
 
-**Test.** `tests/finds/courier/courier-6.py`.
+**Test.** `tests/finds/probes/catch_up_on_a_slower_link.py`.

@@ -4,7 +4,7 @@ State: partly fixed.
 
 Found by a model tester. All 10,000 packets were `address_moved`, 493 losses were hidden, and a healthy tap was called blind.
 
-**Cause.** That of [flows-6](flows-6.md).
+**Cause.** That of [flows-6](fixed/flows-6.md).
 
 **Fix.** With its traces, the losses are found and the reasons are true. A hub traces what it sends too, since the first version blamed the last leg's loss on the hub.
 

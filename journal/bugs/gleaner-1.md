@@ -13,7 +13,7 @@ controls in an outage, and `doubt_steps_off_the_lane` (dacda0c9) has no such che
 
 **Cost.** A verdict of `wan` or `end_to_end` that finds such a trace now waits for the hub's probes. Others still do not.
 
-**Test.** `tests/finds/gleaner/gleaner-1.py`. `test_a_hub_that_sends_the_same_data_hides_no_loss` has each hop, and datagrams with no IP ID. No earlier test had two sites with one payload.
+**Test.** `tests/finds/hubs/hub_sends_the_same_data.py`. `test_a_hub_that_sends_the_same_data_hides_no_loss` has each hop, and datagrams with no IP ID. No earlier test had two sites with one payload.
 
 **Rejected.** Asking for the whole digest needs no hub, but IPv6 copies agree in all of it, and a NAT that changes IP IDs would read as loss.
 

@@ -10,6 +10,6 @@ State: open.
 | 22 | The hub copies, no circuit is named, and nothing answers | 50 of 300. The rest are `repeats`. |
 | 24 | The answers pass only the dead carrier's taps | 154 of 300 |
 
-**Cause.** `wan` follows no copy that begins or ends at a hub ([assayer-13](assayer-13.md)), so such a step is lost only where its flow is seen to go on. Seed 24 was not traced.
+**Cause.** `wan` follows no copy that begins or ends at a hub ([assayer-13](fixed/assayer-13.md)), so such a step is lost only where its flow is seen to go on. Seed 24 was not traced.
 
 **Test.** `tests/known/test_hidden_copies.py`.

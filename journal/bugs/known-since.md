@@ -8,9 +8,9 @@
 | B2 | No fix | [What stays lost](../what-stays-lost.md), or its own entry |
 | [B3](B3.md) | No fix | [What stays lost](../what-stays-lost.md), or its own entry |
 | B4 | No fix | [What stays lost](../what-stays-lost.md), or its own entry |
-| [B5](B5.md) | Fixed | (exit code; rows no fix): test\_a\_capture\_of\_time\_that\_is\_closed\_fails; TwoTruths.AMinuteThatIsAskedForHasOneCaptureOrASecondToCome |
+| [B5](fixed/B5.md) | Fixed | (exit code; rows no fix): test\_a\_capture\_of\_time\_that\_is\_closed\_fails; TwoTruths.AMinuteThatIsAskedForHasOneCaptureOrASecondToCome |
 | B6 | No fix | [What stays lost](../what-stays-lost.md), or its own entry |
-| [B7](B7.md) | Fixed | FastClock.ClosesNoTimeThatIsYetToComeHoweverFarItIsAhead; no fix if the probes' system clocks are as wrong |
+| [B7](fixed/B7.md) | Fixed | FastClock.ClosesNoTimeThatIsYetToComeHoweverFarItIsAhead; no fix if the probes' system clocks are as wrong |
 | [B8](B8.md) | Fixed |  |
 | B9 | No fix | [What stays lost](../what-stays-lost.md), or its own entry |
 | [B10](B10.md) | No fix | [What stays lost](../what-stays-lost.md), or its own entry |
@@ -19,7 +19,7 @@
 | B13 | Fixed | `fresh-false-loss-*` in `tests/system/mended_mixes`. Fresh mixes still have [other wrong rows](../wrong-answers-left.md). |
 | B14 | Fixed | `tests/system/test_unlisted_tunnels.py`, and those mixes. A site that [declares its tunnels](../unlisted-tunnels.md) keeps the older rules. |
 | B15 | Fixed | Mix 214003472, in `tests/system/mended_mixes/guessed` |
-| [B16](B16.md) | Fixed in part | `a-leak-that-*` in `tests/system/mended_mixes`. Left: `test_b16_*` in `test_unchecked_leaks.py`, and the mix `b16-*`. |
+| [B16](fixed/B16.md) | Fixed in part | `a-leak-that-*` in `tests/system/mended_mixes`. Left: `test_b16_*` in `test_unchecked_leaks.py`, and the mix `b16-*`. |
 | B17 | Fixed | `tests/system/test_unlisted_tunnels.py`, and those mixes. A site that [declares its tunnels](../unlisted-tunnels.md) keeps the older rules. |
 | [B18](B18.md) | Fixed | `test_a_mirrors_copy_puts_no_loss_on_the_leg_after_a_hub` |
 | [B19](B19.md) | Fixed in part | `tests/system/test_leaky_taps.py`. Left: `test_b19_*` in `test_unchecked_leaks.py`. |
@@ -29,28 +29,28 @@
 | B23 | Fixed | `tests/system/test_owed_copies.py`. A leave that no tap saw has no fix. |
 | [B24](B24.md) | Fixed | `SeveralInterfaces.ABlinkOfOneBlindsTheTapUnlessChanceExplainsIt`. A lone one-way tap has no fix. |
 | [B25](B25.md) | Fixed | `test_polls_of_any_port_*` in `tests/system/test_devices_between.py`. Its other cases have no fix. |
-| [B26](B26.md) | Fixed | `tests/system/test_misplaced_handoffs.py` |
+| [B26](fixed/B26.md) | Fixed | `tests/system/test_misplaced_handoffs.py` |
 | B27 | Open | `test_b27_*` in `test_dark_and_merged_frames.py`. The captures differ, and [K34](K34.md) says what a fix needs. |
 | B28 | No fix | Stream.SoDoAnIdleTapsStallAndALostPacket; same input |
 | B29 | No fix | The tests that the list names; not examined again |
 | [B30](B30.md) | No fix | test\_tap\_limits.py::test\_b30\_\*; same bytes as a slow WAN |
 | B31 | No fix | test\_a\_few\_packets\_that\_pass\_the\_first\_tap\_again\_\*; older test, not re-examined |
 | [B32](B32.md) | Fixed | `tests/system/test_hub_blame.py`. Seeds 131000066 and 131000606 stay in `test_seeds.py`, with no row found false. |
-| [B33](B33.md) | Fixed | `hub-twins-*` in `tests/system/mended_mixes` |
-| [B34](B34.md) | Fixed | `tests/system/mended_mixes/decided/hub-repeats-*`. The checker now accepts its true `repeats`. |
+| [B33](fixed/B33.md) | Fixed | `hub-twins-*` in `tests/system/mended_mixes` |
+| [B34](fixed/B34.md) | Fixed | `tests/system/mended_mixes/decided/hub-repeats-*`. The checker now accepts its true `repeats`. |
 | [B35](B35.md) | Fixed | `group-*` and `hub-seems-to-feed-*` in `tests/system/mended_mixes/decided`, and `tests/system/test_hub_blame.py` |
 | B36 | Fixed | A range now, by [the gates](../unicast-gates.md): `Legs.ALoneSightingBetweenBlindTaps*`. `routes` seeds 252 and 294 were not run again. |
-| [B37](B37.md) | Fixed | test\_a\_hub\_whose\_clock\_is\_off\_has\_the\_steps\_of\_an\_idle\_paths\_first\_packets |
+| [B37](fixed/B37.md) | Fixed | test\_a\_hub\_whose\_clock\_is\_off\_has\_the\_steps\_of\_an\_idle\_paths\_first\_packets |
 | [B38](B38.md) | Open | `test_b38_*` in `test_open_ways.py` |
 | [B39](B39.md) | Fixed | (exit on another carrier): test\_a\_hub\_whose\_way\_out\_is\_untapped\_\*; the rest no fix: test\_group\_truths.py, B148 |
-| [B40](B40.md) | Fixed | `test_a_thinned_way_*` in `tests/system/test_hub_blame.py` |
-| [B41](B41.md) | Fixed | `detour-*` in `tests/system/mended_mixes` |
+| [B40](fixed/B40.md) | Fixed | `test_a_thinned_way_*` in `tests/system/test_hub_blame.py` |
+| [B41](fixed/B41.md) | Fixed | `detour-*` in `tests/system/mended_mixes` |
 | B42 | No fix | `SecondTruth.*`. Mix 52005775, which had a notice, is fixed and in `tests/system/mended_mixes`. |
 | B43 | No fix | SecondTruth.\*; older tests, not re-examined |
 | B44 | No fix | test\_two\_truths.py, test\_repeats.py; older tests, not re-examined |
-| [B45](B45.md) | Fixed | `test_a_standby_opens_only_a_mirror_that_the_file_gives_it` |
+| [B45](fixed/B45.md) | Fixed | `test_a_standby_opens_only_a_mirror_that_the_file_gives_it` |
 | B46 | No fix | SecondTruth.PacketsThatAFirstTapMisses\*; nothing saw them |
-| [B47](B47.md) | Fixed | `Leaks.WhileSettingsDifferAMissedTwinDeliversNoLostPacket` |
+| [B47](fixed/B47.md) | Fixed | `Leaks.WhileSettingsDifferAMissedTwinDeliversNoLostPacket` |
 | B48 | Fixed | `tests/system/test_undrawn.py`. The flow is still not sampled, but is counted. |
 | [B49](B49.md) | Fixed in part | `Excursions.AStepAndBackThatOnePacketProvesWidensTheBounds`. Left, with no test: [two fresh seeds](../largest-movement.md#left). |
 | B50 | No fix | The tests that the list names; not examined again |
@@ -62,18 +62,18 @@
 | B56 | No fix | The tests that the list names; not examined again |
 | B57 | Open | Mixes `tunnel-untrue-reason-*` and `outage-untrue-reason-*`. Five more now give the true `unlisted_tunnel`. |
 | B58 | No fix | test\_a\_chance\_gap\_and\_a\_tap\_that\_blinks\_\*; same captures |
-| [B59](B59.md) | Fixed in part | `tests/system/test_sixteen_sites.py`. Left: `test_many_sites.py`, at another seed and for a new cause. |
+| [B59](fixed/B59.md) | Fixed in part | `tests/system/test_sixteen_sites.py`. Left: `test_many_sites.py`, at another seed and for a new cause. |
 | [B60](B60.md) | Open | `routes` seed 550000244 in test\_seeds.py |
 | [B61](B61.md) | Open | no test can show it; no stream\_skipped in's rehearsals either. |
 | B62 | Fixed |  |
 | [B63](B63.md) | No fix | tests/system/test\_silent\_circuits.py; an untried dead circuit gives a sound one's captures |
-| [B64](B64.md) | Fixed | By naming the paths that cannot be judged: `tests/system/test_unjudged_paths.py` |
-| [B65](B65.md) | Fixed in part | `tests/system/test_lasting_incidents.py`. Left: `test_b65_*` in `test_incident_grouping.py`. |
+| [B64](fixed/B64.md) | Fixed | By naming the paths that cannot be judged: `tests/system/test_unjudged_paths.py` |
+| [B65](fixed/B65.md) | Fixed in part | `tests/system/test_lasting_incidents.py`. Left: `test_b65_*` in `test_incident_grouping.py`. |
 | [B66](B66.md) | Open | test\_b66\_\* (2 cases); each needs more in stored rows; inconclusive, never met |
-| [B67](B67.md) | Fixed | Routes.ReportOnAPeriodWhoseNetworkFileIsKeptOnlyAsADifference; up to about 1,000 files; old sums no fix |
+| [B67](fixed/B67.md) | Fixed | Routes.ReportOnAPeriodWhoseNetworkFileIsKeptOnlyAsADifference; up to about 1,000 files; old sums no fix |
 | [B68](B68.md) | No fix | tests/system/test\_lost\_counters.py; two scrapers ask alike, and one would count twice |
 | [B69](B69.md) | Fixed | `tests/system/test_stream_misses_nothing.py`. Its entry has the limits that stay. |
-| B70 | Fixed | `Silences.AMeasurementThatIsOverNamesLaterTimeOnlyToAReaderWhoAsksAboutIt`: see [ledger4-4](ledger4-4.md) |
+| B70 | Fixed | `Silences.AMeasurementThatIsOverNamesLaterTimeOnlyToAReaderWhoAsksAboutIt`: see [ledger4-4](fixed/ledger4-4.md) |
 | [B71](B71.md) | No fix | TwoTruths.ALaneThatWasIdle...; the first 50 ms does not show (Founding.DisksAreNotTakenForReplacedOnesFromTheFirstCommitOn) |
 | B72 | Open | Mix 190 of `scenarios/failing-mixes.txt`. Mix 207 passes only because its loss is no longer owed. |
 | [B73](B73.md) | Fixed | test\_vpn\_users.py; 6,000 of 6,000 found. Its traceroute case is open: mix background-hidden-loss-7001338 |
@@ -90,21 +90,21 @@
 | B84 | No fix | test\_a\_lost\_ping\_to\_a\_silent\_subnet\_\*; the far edge's count in one old seed was not followed up |
 | [B85](B85.md) | Open | test\_left\_at\_taps.py::test\_b85\_\*; old batches lack traces, no fix built |
 | B86 | Open | The mixes of `scenarios/failing-mixes.txt`: eight, where 0.8.0 had two |
-| [B87](B87.md) | Fixed in part | test\_one\_direction\_of\_a\_wans\_numbered\_gre\_\*. Open, added collector: test\_left\_at\_taps.py::test\_b87\_\* |
+| [B87](fixed/B87.md) | Fixed in part | test\_one\_direction\_of\_a\_wans\_numbered\_gre\_\*. Open, added collector: test\_left\_at\_taps.py::test\_b87\_\* |
 | [B88](B88.md) | Open | test\_b88\_\*; pairing by order gave wrong delays |
 | B89 | Open | Seed 83221943 in `tests/known/test_seeds.py`; the rest has no test |
-| [B90](B90.md) | Fixed | WaitingRoom.ASlowFindingThatLackedInputDoesNotTakeThePlaceOfALaterTry, tests/finds/disks/B90.py (4 min: not quick); a slow job's finding hid a later try |
+| [B90](fixed/B90.md) | Fixed | WaitingRoom.ASlowFindingThatLackedInputDoesNotTakeThePlaceOfALaterTry, tests/rig/full_disks.py (4 min: not quick); a slow job's finding hid a later try |
 | B91 | No fix | [What stays lost](../what-stays-lost.md), or its own entry |
 | [B92](B92.md) | No fix | tests/system/test\_unplaced\_captures.py; a fast clock and a later recording are the same bytes |
 | [B93](B93.md) | Open | test\_b93\_\* (CI); 35 packets unknown for good. |
 | B94 | No fix | [What stays lost](../what-stays-lost.md), or its own entry |
-| [B95](B95.md) | Fixed | Retention.ANewcomerDoesNotWaitForTheCollectorThatItReplaces, Keeping.AReportWhoseShardsMoveAsItIsSavedIsAnsweredSoon; seed 131003760 was the simulated operator's fault |
+| [B95](fixed/B95.md) | Fixed | Retention.ANewcomerDoesNotWaitForTheCollectorThatItReplaces, Keeping.AReportWhoseShardsMoveAsItIsSavedIsAnsweredSoon; seed 131003760 was the simulated operator's fault |
 | B96 | No fix | [What stays lost](../what-stays-lost.md), or its own entry |
 | [B97](B97.md) | No fix | Its first start is fixed; [the entry](B97.md) |
-| [B98](B98.md) | Fixed | test\_a\_backlog\_elsewhere\_keeps\_no\_sum\_from\_being\_proved; the drill's folder is no fix as before |
+| [B98](fixed/B98.md) | Fixed | test\_a\_backlog\_elsewhere\_keeps\_no\_sum\_from\_being\_proved; the drill's folder is no fix as before |
 | [B99](B99.md) | Fixed |  |
 | B100 | No fix | [What stays lost](../what-stays-lost.md), or its own entry |
-| [B101](B101.md) | Fixed in part | `verify` lists the rows that an export leaves out between its own, but exits 0, and cannot know of those before or after them: `tests/system/test_left_out.py` |
+| [B101](fixed/B101.md) | Fixed in part | `verify` lists the rows that an export leaves out between its own, but exits 0, and cannot know of those before or after them: `tests/system/test_left_out.py` |
 | [B102](B102.md) | Open | test\_k75\_to\_k82\_\*[ten-sites], test\_b102\_\*; see docs/performance.md. |
 | [B103](B103.md) | Fixed | on 4 cores (not timed on 2): the tests in its entry; 10 s, samples and memory kept. |
 | [B104](B104.md) | Open | test\_k75\_to\_k82\_\*[blackout]; right answers, live 8.3 s, backlog 46.8 s, 1,127 MiB. |
@@ -135,19 +135,19 @@
 | B129 | Fixed | Tests in `tests/known` are strict, unless they are marked as showing by chance |
 | B130 | Open | The listener's test is [mended](stalled-slow-reader.md). The two tests of thin links show B117 by chance, and are marked so. |
 | B131 | Open | A gap in the checks, which no test can show. Generators that share no model with the checker now cover hubs, groups, copies, NAT and clocks. The rest was not reviewed. |
-| B132 | Open | A gap in the checks: there were no separate machines or real NICs. A rolling upgrade from the real 0.7.0 has been run: `tests/finds/falconer/upgrade.py`. |
-| [B133](B133.md) | Fixed | UnpooledMinutes.ArePooledBeforeTheyGiveWayToTheCap; a nearly full disk still gives way |
+| B132 | Open | A gap in the checks: there were no separate machines or real NICs. A rolling upgrade from the real 0.7.0 has been run: `tests/rig/upgrade.py`. |
+| [B133](fixed/B133.md) | Fixed | UnpooledMinutes.ArePooledBeforeTheyGiveWayToTheCap; a nearly full disk still gives way |
 | B134 | No fix | [What stays lost](../what-stays-lost.md), or its own entry |
-| [B135](B135.md) | Fixed in part | `tests/system/test_redrawn.py`. Left: `test_b135_*` in `test_uncounted_edits.py`. |
-| [B136](B136.md) | Fixed | `tests/system/test_redrawn.py`. It shares what is left of B135. |
-| [B137](B137.md) | Fixed | `test_a_thin_relayed_flow_*` in `tests/system/test_devices_between.py` |
-| [B138](B138.md) | Fixed | A range now: `Legs.TwoTruthsAPacketThatTheHubDropsJustBeforeItsHostMovesThereIsARepeatOfTheTransit` |
-| [B139](B139.md) | Fixed | `tests/system/test_undrawn.py` |
+| [B135](fixed/B135.md) | Fixed in part | `tests/system/test_redrawn.py`. Left: `test_b135_*` in `test_uncounted_edits.py`. |
+| [B136](fixed/B136.md) | Fixed | `tests/system/test_redrawn.py`. It shares what is left of B135. |
+| [B137](fixed/B137.md) | Fixed | `test_a_thin_relayed_flow_*` in `tests/system/test_devices_between.py` |
+| [B138](fixed/B138.md) | Fixed | A range now: `Legs.TwoTruthsAPacketThatTheHubDropsJustBeforeItsHostMovesThereIsARepeatOfTheTransit` |
+| [B139](fixed/B139.md) | Fixed | `tests/system/test_undrawn.py` |
 | [B140](B140.md) | No fix | test\_short\_cores.py; two truths for empty segments; ACK collisions measured, no wrong count |
 | [B141](B141.md) | Fixed | `tests/system/test_moving_clocks.py`. A third site that is cut off still sends no notice. |
 | [B142](B142.md) | Open | test\_b142\_\*; the only fix without a new format would break `apply` in 3 s (P141) |
-| [B143](B143.md) | Fixed | Incidents.ACarriersOutageThatAlsoHitsASharedPathIsOne; outages only, loss and delay stay two incidents |
-| [B144](B144.md) | Fixed |  |
+| [B143](fixed/B143.md) | Fixed | Incidents.ACarriersOutageThatAlsoHitsASharedPathIsOne; outages only, loss and delay stay two incidents |
+| [B144](fixed/B144.md) | Fixed |  |
 | [B145](B145.md) | Open | test\_b145\_\*; more traces gave false loss at 4,000 a second |
 | [B146](B146.md) | No fix | SeveralInterfaces.TwoTruthsAnOutageOfAllThatAFibreCarries\*; same reports |
 | [B147](B147.md) | Open | test\_b147\_\*; no attempt in code, rejected by argument |

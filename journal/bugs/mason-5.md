@@ -9,9 +9,9 @@ A model tester found it, and read the cause in the code.
 - **Shows:** a hub with a link of 50 Mb/s sends 3,000 packets a second of its own, and drops all of a flow of 4 a second. None of those, or at most half, are lost. Before c699c8dd all were.
 - **Cause:** `excuse_redirected` (src/match/fate/loss/redirected.cpp) doubts a vanished flow whose traces were shed. It used to take a sign of a NAT on the lane.
 
-**Test.** `tests/finds/mason/mason-5.py`.
+**Test.** `tests/finds/hubs/busy_hub_drops_a_quiet_flow.py`.
 
-**Why the change stays.** The hub sends that server 3,000 packets a second under its own address, and has shed nearly all their traces. Had its NAT added the quiet flow to them, the reports would show no more. That gave false loss ([flows-6](flows-6.md)), which is worse.
+**Why the change stays.** The hub sends that server 3,000 packets a second under its own address, and has shed nearly all their traces. Had its NAT added the quiet flow to them, the reports would show no more. That gave false loss ([flows-6](fixed/flows-6.md)), which is worse.
 
 No fix has been tried in code.
 

@@ -21,7 +21,7 @@ We forced thinning in the slicer with a local edit, on a backbone of 15 sites at
 
 Like the example, those that we read were legs and transits of a few packets. The shares decided (32.0 and 48.0%) and of loss found (32.3 and 49.9%) did not change.
 
-**Left.** Counts cannot show a turn at the exit by under a 32nd of the packets ([B40](B40.md)). Such a step has no row in a second with no sample, as at any sampling rate.
+**Left.** Counts cannot show a turn at the exit by under a 32nd of the packets ([B40](fixed/B40.md)). Such a step has no row in a second with no sample, as at any sampling rate.
 
 **Wrong guesses.** We suspected [a stalled writer](../stalls.md#wrong-answers) and a hub that reports last. Then we nearly taught the checker to excuse thinned rows, which the product promises to keep.
 

@@ -11,7 +11,7 @@ A model tester found it, and read the cause in the code.
 **Tried, and undone.** The probe joined such a fragment with the next ones before hashing it, and the find held. But a model tester found three new bugs. Where the cut lay before both taps, a lost second piece was unknown (miller-3), and nothing matched if only one tap could join (miller-7).
 A lone piece, held for 20 ms, came too late for its batch and blinded a live tap (miller-13). A fix must leave the digest alone, and mark the short record instead.
 
-**Test.** `tests/finds/porter/porter-8.py`.
+**Test.** `tests/finds/capture/small_fragment_comes_first.py`.
 
 **Fix.** No mark was needed. If a flow's datagrams are cut up between the stages and none of those has a sender, its strangers are no signs against the near tap. The datagrams stay `inconclusive` at the far one, with the flow's real loss.
 The script now accepts that. Excusing only the records that came in fragments was not enough, since the flow's witnesses are strangers too.

@@ -26,7 +26,7 @@ Each cell is one run of about 20 s, or the worse of two. The first row's old fig
 
 At 100 Mb/s a slightly earlier build read 0.83, 0.90 and 0.97%. The test below read 1.30% on 4 Mb/s.
 
-**Cost.** At first each loss stalled a thin link for a round trip and 100 ms, which was [thin-2](thin-2.md). The table is from before that fix and [thin-8](thin-8.md)'s, after which the test read 1.14% in three runs.
+**Cost.** At first each loss stalled a thin link for a round trip and 100 ms, which was [thin-2](fixed/thin-2.md). The table is from before that fix and [thin-8](fixed/thin-8.md)'s, after which the test read 1.14% in three runs.
 
 **Failed attempts.**
 

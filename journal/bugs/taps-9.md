@@ -2,7 +2,7 @@
 
 State: open.
 
-Found by a model tester. It is the cost of [lanes-15](lanes-15.md): the probe must doubt a silence for all its lanes.
+Found by a model tester. It is the cost of [lanes-15](fixed/lanes-15.md): the probe must doubt a silence for all its lanes.
 
 **Mended in part.** The matcher now asks lane by lane. A blind tap would have left the lane's answers as strangers at the near stage. If they stopped with the silence instead, it excuses nothing.
 Over the script's first four seeds, hidden losses fell from 80 of 1,568 to 16.

@@ -15,6 +15,6 @@ A model tester found it, and read the cause in the code.
 
 **Failed attempt.** A hand-off with no header counted as blind, and the script passed. But with a standby off, a hand-off whose source was 30 ms ahead was no longer caught: a delay of 10 ms read as 39.9 ms, within 12 µs. It was not kept. Hop samples do not say whether the source sent a packet by two carriers, which is what tells the two apart.
 
-**Test.** `tests/finds/thatcher/thatcher-9.py`.
+**Test.** `tests/finds/clocks/absent_hand_off_accuses_no_clock.py`.
 
 **Fix.** The delays stay null, since two truths fit. But the warning names the hand-off that is off, and no clock (`match/notices/absent_handoffs.h`). The script now accepts that.

@@ -1,6 +1,6 @@
 // A balancer at a hub may give a packet an address of another site, which puts it on another lane. Verdicts on its own
 // lane cannot read that one. So a hub's probes trace what other sites send, and say which site each packet was bound
-// for when it passed (journal/bugs/assayer-6.md).
+// for when it passed (journal/bugs/fixed/assayer-6.md).
 #pragma once
 
 #include "batch/batch.h"

@@ -1,6 +1,6 @@
 // A hub's NAT gives another site's packets an address of the hub, so a probe files them on the hub's lane. Verdicts on
 // their own lane cannot read that one. So what a probe exchanges with a hub leaves a trace too
-// (journal/bugs/flows-6.md).
+// (journal/bugs/fixed/flows-6.md).
 #pragma once
 
 #include "batch/batch.h"

@@ -94,24 +94,24 @@ void fetch_unfinished(const ApiOptions& api, Audit& audit) {
   }
 }
 
-cluster::AtlasPtr atlas_in(Disk& backup) {
+cluster::NetworkTimelinePtr timeline_in(Disk& backup) {
   const cluster::Manifest manifest = or_throw(cluster::load_manifest(backup));
   const cluster::Charter charter = or_throw(cluster::decode_charter(manifest.charter.view()));
-  return or_throw(cluster::Atlas::draw(charter.revisions, nullptr, {}, 0, charter.lost));
+  return or_throw(cluster::NetworkTimeline::draw(charter.revisions, nullptr, {}, 0, charter.lost));
 }
 
 /// A site has no rows to come outside its life, so those seconds count as final.
-std::map<config::SiteId, RangeSet> lives_in(const cluster::Atlas& atlas) {
+std::map<config::SiteId, RangeSet> lives_in(const cluster::NetworkTimeline& timeline) {
   std::map<config::SiteId, RangeSet> lives;
-  for (const cluster::Era& era : atlas.eras()) {
+  for (const cluster::Era& era : timeline.eras()) {
     for (const config::Site& site : era.network->sites) lives[site.id].add(era.seconds);
   }
   return lives;
 }
 
-void read_unfinished(const cluster::Atlas& atlas, const store::Archive& archive, Audit& audit) {
+void read_unfinished(const cluster::NetworkTimeline& timeline, const store::Archive& archive, Audit& audit) {
   for (results::Query query : audit.unfinished_sums()) {
-    query.lives = lives_in(atlas);
+    query.lives = lives_in(timeline);
     query.lives_until = latest_slot;
     do {
       results::Answer answer = archive.answer(query, archive.shards(), {});
@@ -144,8 +144,8 @@ std::vector<SharedBytes> fetch_evidence(const ApiOptions& api, Audit& audit) {
 std::vector<SharedBytes> read_evidence(const std::filesystem::path& backup, Audit& audit) {
   const auto folder = or_throw(io::open_folder(backup));
   const auto archive = or_throw(cluster::open_backup(*folder));
-  const cluster::AtlasPtr atlas = atlas_in(*folder);
-  read_unfinished(*atlas, *archive, audit);
+  const cluster::NetworkTimelinePtr timeline = timeline_in(*folder);
+  read_unfinished(*timeline, *archive, audit);
   std::vector<SharedBytes> pages;
   for (const auto& [kind, scope] : audit.scopes()) {
     results::Query query{.kind = kind,
@@ -157,7 +157,7 @@ std::vector<SharedBytes> read_evidence(const std::filesystem::path& backup, Audi
                          .evidence = true};
     for (bool moved = true; moved;) {
       results::Answer answer = archive->answer(query, archive->shards(), {});
-      cluster::name_lost_time(answer, query, archive->shards(), *atlas, *archive);
+      cluster::name_lost_time(answer, query, archive->shards(), *timeline, *archive);
       moved = std::exchange(query.after, answer.heights) != answer.heights;
       pages.emplace_back(results::encode_evidence({std::move(answer.evidence), std::move(answer.unavailable)}));
     }

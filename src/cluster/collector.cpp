@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "base/record_file.h"
-#include "cluster/admin/steward.h"
+#include "cluster/admin/admin_service.h"
 #include "cluster/charter/network_history.h"
 #include "cluster/input/probe_gateway.h"
 #include "cluster/input/via_teller.h"
@@ -52,35 +52,36 @@ class Node final : public Collector {
                    {matching_threads(settings), settings.memory, settings.gauge, std::clamp(settings.cores, 1U, 12U)}),
         peers_(loop, transport, *agreement_, settings.memory),
         chains_(loop, scheduler_, *agreement_, peers_, *archive_),
-        ledger_(loop, disk, *agreement_, peers_),
-        roll_(loop, *agreement_, peers_, ledger_),
-        intake_(loop, scheduler_, *agreement_, peers_, ledger_, *store_, std::move(opened.input.inventory),
+        probe_runs_(loop, disk, *agreement_, peers_),
+        liveness_(loop, *agreement_, peers_, probe_runs_),
+        intake_(loop, scheduler_, *agreement_, peers_, probe_runs_, *store_, std::move(opened.input.inventory),
                 std::move(opened.input.unsure)),
         puller_(loop, scheduler_, *agreement_, peers_, intake_, chains_, *store_),
-        coverage_(loop, *agreement_, peers_, intake_, ledger_, roll_),
+        coverage_(loop, *agreement_, peers_, intake_, probe_runs_, liveness_),
         proposer_(loop, *agreement_, peers_, chains_),
         outboxes_({loop, disk, *store_, *agreement_, peers_, chains_, proposer_}),
         roles_({loop, scheduler_, *agreement_, chains_, coverage_, intake_, *store_, outboxes_}, *agreement_, peers_,
-               chains_, ledger_, puller_),
-        upkeep_({loop, disk, *store_, *archive_, *agreement_, peers_, intake_, chains_, roll_, roles_, outboxes_},
+               chains_, probe_runs_, puller_),
+        upkeep_({loop, disk, *store_, *archive_, *agreement_, peers_, intake_, chains_, liveness_, roles_, outboxes_},
                 opened.recalled.memory, settings.network->retention.disk_cap_bytes),
         answerer_(loop, scheduler_, *agreement_, peers_, chains_, roles_, *store_, *archive_),
         gatherer_(loop, scheduler_, *agreement_, peers_, answerer_),
-        succession_({loop, *agreement_, peers_, intake_, ledger_, roll_}, opened.recalled.memory.generation > 0),
-        recovery_({loop, *agreement_, peers_, chains_, *archive_, intake_, ledger_, roll_, succession_},
+        succession_({loop, *agreement_, peers_, intake_, probe_runs_, liveness_},
+                    opened.recalled.memory.generation > 0),
+        recovery_({loop, *agreement_, peers_, chains_, *archive_, intake_, probe_runs_, liveness_, succession_},
                   opened.recalled.memory.generation > 0),
-        steward_(loop, scheduler_, *agreement_, peers_, intake_, ledger_, roll_, chains_, recovery_),
-        overview_({loop, disk, scheduler_, *store_, *archive_, *agreement_, peers_, intake_, chains_, ledger_, roll_,
-                   proposer_, roles_, upkeep_, succession_}),
+        admin_service_(loop, scheduler_, *agreement_, peers_, intake_, probe_runs_, liveness_, chains_, recovery_),
+        overview_({loop, disk, scheduler_, *store_, *archive_, *agreement_, peers_, intake_, chains_, probe_runs_,
+                   liveness_, proposer_, roles_, upkeep_, succession_}),
         gateway_(settings.probe_loop != nullptr ? *settings.probe_loop : loop, loop, settings.levels,
                  {std::bind_front(&Node::save_batch, this), std::bind_front(&Node::save_gap, this),
                   std::bind_front(&Node::hear, this), std::bind_front(&Node::note_live_save, this)}) {
-    roles_.dispatcher().connect({registry, roll_, std::bind_front(&Node::tell_notice, this)});
-    intake_.oldest_offered = [this] { return roll_.oldest_offered(); };
+    roles_.dispatcher().connect({registry, liveness_, std::bind_front(&Node::tell_notice, this)});
+    intake_.oldest_offered = [this] { return liveness_.oldest_offered(); };
     intake_.is_closed = std::bind_front(&Node::is_closed, this);
     intake_.on_too_late = std::bind_front(&Node::note_too_late, this);
-    intake_.probes_offering_before = std::bind_front(&Roll::probes_offering_before, &roll_);
-    if (!ledger_.load() || opened.input.damaged) intake_.on_damage.raise();
+    intake_.probes_offering_before = std::bind_front(&ProbeLiveness::probes_offering_before, &liveness_);
+    if (!probe_runs_.load() || opened.input.damaged) intake_.on_damage.raise();
     peers_.on<ProbeNotice>([this](Peer&, const ProbeNotice& passed) { tell_here(passed); });
     follow_charter();
     agreement_->on_charter.listen([this] { follow_charter(); });
@@ -105,7 +106,7 @@ class Node final : public Collector {
     const Role role = connection->peer().role;
     if (role == Role::probe) return gateway_.serve(std::move(connection));
     if (role == Role::collector) return peers_.accept(std::move(connection));
-    if (role == Role::admin) return steward_.serve(std::move(connection));
+    if (role == Role::admin) return admin_service_.serve(std::move(connection));
   }
 
   void save(batch::Report report, std::function<void(Result<>)> done) override {
@@ -118,7 +119,7 @@ class Node final : public Collector {
     // A probe that was removed must not keep its last seconds waiting, once it has nothing more for them.
     const Nanos now = peers_.wall_now();
     if (!was_listed(probe, std::min(slot_at(now), status.oldest_unacknowledged.value_or(latest_slot)))) return;
-    roll_.hear(probe, incarnation, status, now);
+    liveness_.hear(probe, incarnation, status, now);
     if (welcome_ && !welcome_->reign.takes(status)) review_welcome();
     const config::NetworkPtr newest = network();
     if (newest->probe(probe) == nullptr || status.pin.reign != welcome(probe, status) || status.pin.reign == 0) return;
@@ -173,8 +174,8 @@ class Node final : public Collector {
 
   [[nodiscard]] CollectorView self() const override { return overview_.self(); }
 
-  [[nodiscard]] config::NetworkPtr network() const override { return agreement_->atlas()->newest(); }
-  [[nodiscard]] config::History history() const override { return history_of(*agreement_->atlas()); }
+  [[nodiscard]] config::NetworkPtr network() const override { return agreement_->timeline()->newest(); }
+  [[nodiscard]] config::History history() const override { return history_of(*agreement_->timeline()); }
   [[nodiscard]] NetworkFiles network_files() const override {
     const Charter& charter = agreement_->charter();
     return {charter.revisions.back().version, history(), charter.former_files,
@@ -200,20 +201,20 @@ class Node final : public Collector {
   }
 
   void tell_here(const ProbeNotice& addressed) {
-    if (const config::Probe* probe = agreement_->atlas()->probe(addressed.probe))
+    if (const config::Probe* probe = agreement_->timeline()->probe(addressed.probe))
       return gateway_.tell(probe->name, addressed.notice);
     // Many collectors may say the same at once.
     const Slot until = addressed.notice.slots.end;
     if (addressed.probe != NoticeDesk::every_probe || !agreement_->founded() ||
         std::exchange(all_told_until_, until) == until)
       return;
-    for (const config::Probe& probe : agreement_->atlas()->newest()->probes)
+    for (const config::Probe& probe : agreement_->timeline()->newest()->probes)
       gateway_.tell(probe.name, addressed.notice);
   }
 
   /// Whether any network file that has the probe reads this slot or a later one.
   [[nodiscard]] bool was_listed(config::ProbeId probe, Slot slot) const {
-    return std::ranges::any_of(agreement_->atlas()->eras() | std::views::reverse, [&](const Era& era) {
+    return std::ranges::any_of(agreement_->timeline()->eras() | std::views::reverse, [&](const Era& era) {
       return era.network->probe(probe) != nullptr && slot < era.reach(era.seconds.end - 1, Reach::widest).end;
     });
   }
@@ -247,7 +248,7 @@ class Node final : public Collector {
   void save_batch(const Arrival& arrival, Intake::Done done) {
     const store::BatchId& id = arrival.parcel.id;
     if (const Result<> admitted = admit(id.probe, id.slot); !admitted) return refuse(admitted.error(), std::move(done));
-    const Roll::Heard* heard = roll_.heard(id.probe);
+    const ProbeLiveness::Heard* heard = liveness_.heard(id.probe);
     if (intake_.is_out_of_turn(
             id.slot, heard != nullptr ? heard->status.oldest_unacknowledged.value_or(latest_slot) : latest_slot))
       return refuse({"the disks are nearly full, so older input goes first"}, std::move(done));
@@ -258,8 +259,8 @@ class Node final : public Collector {
   [[nodiscard]] std::optional<bool> is_closed(const store::Parcel& parcel) const {
     const Second second = second_of(parcel.id.slot);
     // Time before the oldest version that is kept is never judged.
-    if (second < agreement_->atlas()->eras().front().seconds.begin) return true;
-    const config::Probe* probe = agreement_->atlas()->probe(parcel.id.probe);
+    if (second < agreement_->timeline()->eras().front().seconds.begin) return true;
+    const config::Probe* probe = agreement_->timeline()->probe(parcel.id.probe);
     if (probe == nullptr || parcel.records.empty()) return false;
     for (const auto& [shard, record] : parcel.records) {
       if (!has(agreement_->held(), shard)) continue;
@@ -273,7 +274,7 @@ class Node final : public Collector {
 
   void note_too_late(config::ProbeId id, Slot slot) {
     overview_.note_batch_too_late();
-    if (const config::Probe* probe = agreement_->atlas()->probe(id)) gateway_.tell_too_late(probe->name, slot);
+    if (const config::Probe* probe = agreement_->timeline()->probe(id)) gateway_.tell_too_late(probe->name, slot);
   }
 
   void follow_charter() {
@@ -291,7 +292,7 @@ class Node final : public Collector {
     }
     directory.retired = {charter.retirements().probes};
     directory_ = std::make_shared<const batch::Directory>(std::move(directory));
-    gateway_.publish(directory_, agreement_->atlas()->newest());
+    gateway_.publish(directory_, agreement_->timeline()->newest());
     review_welcome();
   }
 
@@ -313,10 +314,10 @@ class Node final : public Collector {
   Scheduler scheduler_;
   Peers peers_;
   Chains chains_;
-  Ledger ledger_;
-  Roll roll_;
+  ProbeRuns probe_runs_;
+  ProbeLiveness liveness_;
   ViaTeller via_teller_{[this](config::ProbeId probe) {
-    const Roll::Heard* heard = roll_.heard(probe);
+    const ProbeLiveness::Heard* heard = liveness_.heard(probe);
     return heard != nullptr ? heard->status.passing : std::vector<batch::PassingPath>();
   }};
   Intake intake_;
@@ -330,7 +331,7 @@ class Node final : public Collector {
   Gatherer gatherer_;
   Succession succession_;
   Recovery recovery_;
-  Steward steward_;
+  AdminService admin_service_;
   Overview overview_;
   std::shared_ptr<const batch::Directory> directory_;
   std::shared_ptr<const Welcome> welcome_;
@@ -369,13 +370,13 @@ Result<std::unique_ptr<Collector>> Collector::start(Loop& loop, Disk& disk, Tran
     return fail("a cluster needs from 1 to {} collectors", most_collectors);
   const auto twin = std::ranges::adjacent_find(draft.seats, {}, [](const Seat& seat) { return seat.member.name; });
   if (twin != draft.seats.end()) return fail("collector {} is listed twice", twin->member.name);
-  const auto atlas = Atlas::draw(draft.revisions, nullptr);
-  SOJOURN_TRY(atlas);
+  const auto timeline = NetworkTimeline::draw(draft.revisions, nullptr);
+  SOJOURN_TRY(timeline);
   auto opened = open_disk(disk, settings.self.name, draft.seats);
   SOJOURN_TRY(opened);
 
   auto agreement =
-      std::make_unique<Agreement>(loop, registry, settings.self.name, settings.levels, std::move(draft), *atlas);
+      std::make_unique<Agreement>(loop, registry, settings.self.name, settings.levels, std::move(draft), *timeline);
   if (!opened->recalled.charter.empty()) {
     SOJOURN_TRY(agreement->learn_charter(opened->recalled.charter));
     agreement->learn(opened->recalled.memory.records);

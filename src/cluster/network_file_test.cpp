@@ -6,10 +6,10 @@
 
 #include "base/record_file.h"
 #include "batch/roster.h"
-#include "cluster/charter/atlas.h"
 #include "cluster/charter/charter.h"
 #include "cluster/charter/charter_keys.h"
 #include "cluster/charter/counters.h"
+#include "cluster/charter/network_timeline.h"
 #include "cluster/rig_test.h"
 
 namespace sojourn::cluster {

@@ -44,15 +44,16 @@ void add_digest(Status& status, const Digest& digest, const Member& member) {
 
 /// After a restore, answers name as lost some time that a probe which has yet to be heard may give back. Nothing of it
 /// is saved, so no digest has those seconds.
-void add_waits_for_floors(Status& status, const Atlas& atlas) {
+void add_waits_for_floors(Status& status, const NetworkTimeline& timeline) {
   std::map<config::SiteId, std::vector<std::string>> unheard;
-  for (const config::ProbeId id : atlas.floorless()) unheard[atlas.probe(id)->site].push_back(atlas.probe(id)->name);
+  for (const config::ProbeId id : timeline.floorless())
+    unheard[timeline.probe(id)->site].push_back(timeline.probe(id)->name);
   for (const Shard shard : each(unheard.empty() ? 0 : all_shards)) {
-    for (const LaneLife& life : atlas.lanes(shard)) {
+    for (const LaneLife& life : timeline.lanes(shard)) {
       const config::Lane lane = life.lane;
-      const RangeSet open = awaiting_floors(atlas, life);
+      const RangeSet open = awaiting_floors(timeline, life);
       if (open.empty()) continue;
-      Holdup holdup{atlas.site_name(lane.low), atlas.site_name(lane.high), open.hull().begin, unheard[lane.low],
+      Holdup holdup{timeline.site_name(lane.low), timeline.site_name(lane.high), open.hull().begin, unheard[lane.low],
                     "records are late"};
       std::ranges::copy(unheard[lane.high], std::back_inserter(holdup.waiting_for));
       status.oldest_unfinished = earlier(status.oldest_unfinished, holdup.since);
@@ -68,7 +69,7 @@ Overview::Overview(const Parts& parts)
   the_.peers.greet_with([this](Peer& peer) { the_.peers.send(peer, digest(multicast_.seconds())); });
   the_.peers.on<Digest>([this](Peer& peer, Digest digest) {
     for (Hearing& hearing : digest.hearings) hearing.age += time_held_up(peer, the_.loop.steady_now());
-    the_.roll.merge(peer.name, std::exchange(digest.hearings, {}));
+    the_.liveness.merge(peer.name, std::exchange(digest.hearings, {}));
     multicast_.merge(std::exchange(digest.multicast_seconds.value, {}));
     note_progress(digest.shards, digest.oldest_unfinished, peer.heard_through);
     digests_sent_after_[peer.name] = peer.heard_through;
@@ -184,7 +185,7 @@ Digest Overview::digest(RangeSet multicast_seconds) const {
     if (peer->reachable && std::ranges::any_of(the_.peers.all(), misses_it)) hearers.push_back(peer->name);
   }
   Digest digest{.view = self(),
-                .hearings = the_.roll.hearings_by(hearers),
+                .hearings = the_.liveness.hearings_by(hearers),
                 .newest_row = the_.archive.newest_row(),
                 .problems = the_.upkeep.problems(),
                 .multicast_seconds = {std::move(multicast_seconds)}};
@@ -193,7 +194,7 @@ Digest Overview::digest(RangeSet multicast_seconds) const {
   std::vector<std::string>& problems = digest.problems;
   std::ranges::move(the_.scheduler.problems(), std::back_inserter(problems));
   if (!the_.agreement.reaches_etcd()) problems.emplace_back("cannot reach etcd");
-  if (the_.agreement.awaits_witnesses()) problems.emplace_back(results::has_just_started);
+  if (the_.agreement.awaits_confirmers()) problems.emplace_back(results::has_just_started);
   if (the_.agreement.rolled_back())
     problems.emplace_back("finds etcd rolled back or lost, so nothing turns final; run `sojourn recover`");
   if (the_.agreement.charter().seat(the_.agreement.self()) == nullptr)
@@ -243,7 +244,8 @@ void Overview::find_unfinished(Nanos limit, std::function<void(std::optional<Sec
 Status Overview::status(std::optional<Second> oldest_elsewhere) {
   digests_[the_.agreement.self()] = digest();
   Status status{the_.agreement.self(), the_.peers.wall_now(), the_.agreement.charter().revisions.back().version};
-  for (const config::Probe& probe : the_.agreement.atlas()->newest()->probes) status.probes.push_back(view_of(probe));
+  for (const config::Probe& probe : the_.agreement.timeline()->newest()->probes)
+    status.probes.push_back(view_of(probe));
   std::ranges::sort(status.probes, {}, &ProbeView::name);
   ShardSet described = 0;
   std::vector<std::string> out_of_reach;
@@ -266,7 +268,7 @@ Status Overview::status(std::optional<Second> oldest_elsewhere) {
     add_digest(status, digests_[the_.agreement.self()], {the_.agreement.self(), {}});
   status.oldest_unfinished = oldest_unfinished(the_.peers.condition().able | (all_shards & ~described),
                                                earlier(status.oldest_unfinished, oldest_elsewhere));
-  add_waits_for_floors(status, *the_.agreement.atlas());
+  add_waits_for_floors(status, *the_.agreement.timeline());
   // Two replicas may act for one shard.
   const auto tidy = [](auto& list, auto key) {
     std::ranges::stable_sort(list, {}, key);
@@ -290,7 +292,7 @@ Status Overview::status(std::optional<Second> oldest_elsewhere) {
   count_copies();
   margin_.describe(status);
   status.thinning = the_.scheduler.allowance().thinning;
-  Fleet(the_.agreement, the_.peers, the_.roll).describe(status);
+  Fleet(the_.agreement, the_.peers, the_.liveness).describe(status);
   status.others_heard_after = others_heard_after(all_shards & ~described & ~the_.peers.condition().able);
   multicast_.note(status);
   status.multicast_seconds = multicast_.seconds();
@@ -311,15 +313,15 @@ Nanos Overview::others_heard_after(ShardSet undescribed) const {
 /// A digest may be from before a replay that has since been acknowledged, and a shard that is changing hands is in
 /// none. What this collector does not know to be final then counts as unfinished.
 std::optional<Second> Overview::oldest_unfinished(ShardSet shards, std::optional<Second> known) const {
-  const Atlas& atlas = *the_.agreement.atlas();
+  const NetworkTimeline& timeline = *the_.agreement.timeline();
   const SlotRange older{earliest_slot, known.value_or(latest_slot)};
   boost::unordered_flat_map<config::SiteId, RangeSet> reported;
-  for (const auto& [site, probes] : atlas.sites()) {
+  for (const auto& [site, probes] : timeline.sites()) {
     RangeSet slots;
     for (const config::ProbeId probe : probes) slots |= the_.intake.known_slots(probe);
-    reported[site] = atlas.readers(slots, Reach::usual) & older;
+    reported[site] = timeline.readers(slots, Reach::usual) & older;
     const auto has_ended = [this](config::ProbeId probe) {
-      return the_.ledger.page(probe) != nullptr && ends_a_stream(the_.ledger.page(probe)->runs);
+      return the_.probe_runs.page(probe) != nullptr && ends_a_stream(the_.probe_runs.page(probe)->runs);
     };
     // What follows a stream's last batch is left idle.
     if (!slots.empty() && std::ranges::any_of(probes, has_ended))
@@ -328,7 +330,7 @@ std::optional<Second> Overview::oldest_unfinished(ShardSet shards, std::optional
   RangeSet open;
   const auto reported_by = [&](config::SiteId site) -> const RangeSet& { return reported.at(site); };
   for (const Shard shard : each(shards)) {
-    RangeSet seconds = open_seconds(atlas, shard, *the_.chains.tip(shard).final, reported_by).any;
+    RangeSet seconds = open_seconds(timeline, shard, *the_.chains.tip(shard).final, reported_by).any;
     if (const auto word = last_words_.find(shard);
         word != last_words_.end() && !has(the_.peers.condition().able, shard))
       seconds -= SlotRange{earliest_slot, word->second.finished_before};
@@ -338,9 +340,9 @@ std::optional<Second> Overview::oldest_unfinished(ShardSet shards, std::optional
 }
 
 ProbeView Overview::view_of(const config::Probe& probe) const {
-  ProbeView view{probe.name, the_.agreement.atlas()->newest()->site(probe.site)->name,
+  ProbeView view{probe.name, the_.agreement.timeline()->newest()->site(probe.site)->name,
                  the_.agreement.charter().retired.contains(probe.id)};
-  if (const Roll::Heard* heard = the_.roll.heard(probe.id)) {
+  if (const ProbeLiveness::Heard* heard = the_.liveness.heard(probe.id)) {
     view.collector = heard->collector;
     view.silent_for = the_.loop.steady_now() - heard->at;
     view.status = heard->status;

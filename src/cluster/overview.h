@@ -20,8 +20,8 @@ class Overview {
     Peers& peers;
     const Intake& intake;
     const Chains& chains;
-    const Ledger& ledger;
-    Roll& roll;
+    const ProbeRuns& probe_runs;
+    ProbeLiveness& liveness;
     const Proposer& proposer;
     ShardRoles& roles;
     const DiskUpkeep& upkeep;

@@ -1,4 +1,4 @@
-// Holds what one etcd member has read against what the others have (journal/bugs/disks-3.md).
+// Holds what one etcd member has read against what the others have (journal/bugs/fixed/disks-3.md).
 //
 // Raft makes the members agree on their logs. But each answers from its own database, which has no checksums, so one
 // damaged disk can give a value that was never written. Sound members have the same keys at the same revision.

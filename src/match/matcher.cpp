@@ -223,7 +223,7 @@ Judgement Matcher::judge(config::Lane lane, Second second, SegmentSet wanted, Un
   LaneInput* input = state_->lane(lane);
   OpenSecond open = input->resume(second, state_->revisions);
   const NodeSet absent = input->absent_probes(second);
-  WitnessMemo witnesses;
+  CrossingMemo witnesses;
   for (int direction = 0; direction < 2; ++direction) {
     Route route = input->route(direction);
     route.reviews = state_->reviews.get();

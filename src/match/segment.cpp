@@ -97,7 +97,7 @@ void leave_pending(const Window& window, Packet& packet) {
 class SegmentJudge {
  public:
   SegmentJudge(const Route& route, Segment segment, Second second, NodeSet absent, bool provisional, Progress& progress,
-               WitnessMemo& witnesses)
+               CrossingMemo& witnesses)
       : whole_route_(route),
         route_(route),
         name_(segment),
@@ -283,7 +283,7 @@ class SegmentJudge {
   NodeSet absent_;
   bool provisional_;
   Progress& progress_;
-  WitnessMemo& witnesses_;
+  CrossingMemo& witnesses_;
   bool looks_far_back_ = false;
   NodeSet busy_standbys_ = 0;
   std::array<Time, 2> memory_{};  // How far before the window each track is joined.
@@ -349,7 +349,7 @@ std::optional<SegmentEnds> ends_of(StageSet stages, Segment segment) {
 }
 
 SegmentJudgement judge_segment(const Route& route, Segment segment, Second second, NodeSet absent, bool provisional,
-                               Progress& progress, WitnessMemo& witnesses, FlowIndex& flows) {
+                               Progress& progress, CrossingMemo& witnesses, FlowIndex& flows) {
   return SegmentJudge(route, segment, second, absent, provisional, progress, witnesses).run(flows);
 }
 

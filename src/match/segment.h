@@ -37,7 +37,7 @@ struct Progress {
 /// The segment must exist, and be a main one or a path's only leg. If it is not settled, it has entries only if
 /// `provisional`. The `absent` probes have a gap in the second, and were expected to see.
 [[nodiscard]] SegmentJudgement judge_segment(const Route& route, Segment segment, Second second, NodeSet absent,
-                                             bool provisional, Progress& progress, WitnessMemo& witnesses,
+                                             bool provisional, Progress& progress, CrossingMemo& witnesses,
                                              FlowIndex& flows);
 
 }  // namespace sojourn::match

@@ -7,7 +7,7 @@
 #pragma once
 
 #include "match/verdict.h"
-#include "results/availability/old_reckoner.h"
+#include "results/legacy/old_reckoner.h"
 
 namespace sojourn::results {
 

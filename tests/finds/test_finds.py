@@ -13,33 +13,26 @@ LONGEST_S = 1200
 OLD_RELEASES = {"OLD": "0.6.0", "RELEASE_0_7": "0.7.0"}
 
 
-def names_in(file):
-    return set(re.sub("#.*", "", (HERE / file).read_text()).split())
-
-
-SCRIPTS = {path.stem: path for path in sorted(HERE.glob("*/*-[0-9]*.py"))}
-OPEN, QUICK = names_in("open.txt"), names_in("quick.txt")
-
-
-def case(name):
-    marks = [pytest.mark.xfail(name in OPEN, reason="a known issue", strict=True, raises=AssertionError)]
+def case(script):
+    """A script's second line names its bug, and then says `slow` or `open` if it is."""
+    text = script.read_text()
+    bug, *traits = text.splitlines()[1].removeprefix("# bug: ").split(", ")
+    assert re.fullmatch(r"[\w-]+", bug) and set(traits) <= {"slow", "open"}, f"{script} has no valid `# bug:` line"
+    marks = [pytest.mark.xfail("open" in traits, reason="a known issue", strict=True, raises=AssertionError)]
     for variable, release in OLD_RELEASES.items():
-        if re.search(rf"\b{variable}\b", SCRIPTS[name].read_text()) and variable not in os.environ:
+        if re.search(rf"\b{variable}\b", text) and variable not in os.environ:
             marks.append(pytest.mark.skip(reason=f"set {variable} to the program of {release}"))
-    return pytest.param(name, marks=marks)
-
-
-def test_the_lists_name_only_scripts_that_exist():
-    assert OPEN | QUICK <= SCRIPTS.keys()
+    is_wanted = "slow" not in traits or "ALL_FINDS" in os.environ
+    return pytest.param(script, marks=marks, id=f"{script.parent.name}/{script.stem}:{bug}") if is_wanted else None
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="the scripts make namespaces, which takes root")
-@pytest.mark.parametrize("name", [case(name) for name in SCRIPTS if name in QUICK or "ALL_FINDS" in os.environ])
-def test_the_promise_holds(name, tmp_path):
+@pytest.mark.parametrize("find", list(filter(None, map(case, sorted(HERE.glob("*/*.py"))))))
+def test_the_promise_holds(find, tmp_path):
     log = tmp_path / "log"
     with log.open("w") as output:
         script = subprocess.Popen(
-            [SCRIPTS[name]],
+            [HERE.parent / "rig" / "run", find],
             cwd=HERE.parents[1],
             stdin=subprocess.DEVNULL,
             stdout=output,

@@ -11,8 +11,8 @@ import sys
 from itertools import combinations
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "finds" / "delays"))
-from net import Net, back, key, multicast, site_of  # noqa: E402
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from rig.clocked_wan import Net, back, key, multicast, site_of  # noqa: E402
 
 SECONDS = 12
 # Live rows wait for no third site, so they trust a source for a moment after its first packets.

@@ -16,13 +16,13 @@ std::string some_of(std::span<const std::string> names) {
 
 }  // namespace
 
-Fleet::Fleet(const Agreement& agreement, const Peers& peers, const Roll& roll)
+Fleet::Fleet(const Agreement& agreement, const Peers& peers, const ProbeLiveness& liveness)
     : in_force_(agreement.level()), own_(agreement.levels()), collectors_{{agreement.self(), own_}} {
   for (const Peer* peer : peers.all())
     collectors_[peer->name] = peer->reachable ? std::optional(peer->levels) : std::nullopt;
-  for (const config::Probe& probe : agreement.atlas()->newest()->probes) {
+  for (const config::Probe& probe : agreement.timeline()->newest()->probes) {
     if (agreement.charter().retired.contains(probe.id)) continue;
-    const Roll::Heard* heard = roll.heard(probe.id);
+    const ProbeLiveness::Heard* heard = liveness.heard(probe.id);
     probes_[probe.name] = heard != nullptr ? std::optional(heard->status.levels) : std::nullopt;
   }
 }

@@ -2,14 +2,14 @@
 // (docs/formats/levels.md).
 #pragma once
 
-#include "cluster/input/roll.h"
+#include "cluster/input/probe_liveness.h"
 
 namespace sojourn::cluster {
 
 class Fleet {
  public:
   /// A snapshot of what this collector knows now.
-  Fleet(const Agreement& agreement, const Peers& peers, const Roll& roll);
+  Fleet(const Agreement& agreement, const Peers& peers, const ProbeLiveness& liveness);
 
   /// Fills in `level`, and adds to `problems`.
   void describe(Status& status) const;

@@ -899,7 +899,7 @@ TEST(Backup, OfAChainWhoseHeightsWereUsedAgainIsNeitherAddedToNorServed) {
   EXPECT_TRUE(rig.final_rows(results::RowKind::path, end) == rows);
 }
 
-TEST(Backup, OfAClusterThatWasPutBackAndAwaitsItsWitnessesKeepsTheNewerRows) {
+TEST(Backup, OfAClusterThatWasPutBackAndAwaitsItsConfirmersKeepsTheNewerRows) {
   Saved rig;
   std::map<std::string, std::unique_ptr<fakes::FakeDisk>> disks;
   for (const auto& [name, server] : rig.servers) disks[name] = server.disk->clone();

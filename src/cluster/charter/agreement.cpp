@@ -63,13 +63,14 @@ uint64_t newest_generation(const Registry::Entries& entries) {
 
 }  // namespace
 
-Agreement::Agreement(Loop& loop, Registry& registry, std::string self, Levels levels, Charter draft, AtlasPtr atlas)
+Agreement::Agreement(Loop& loop, Registry& registry, std::string self, Levels levels, Charter draft,
+                     NetworkTimelinePtr timeline)
     : loop_(loop),
       registry_(registry),
       self_(std::move(self)),
       levels_(levels),
       charter_(std::move(draft)),
-      atlas_(std::move(atlas)) {
+      timeline_(std::move(timeline)) {
   poll_ = loop_.after(0ns, [this] { read(); });
 }
 
@@ -99,10 +100,10 @@ Result<> Agreement::take_charter(const SharedBytes& encoded, bool even_if_no_new
     return a.version == b.version && a.in_force_from == b.in_force_from && a.text == b.text;
   };
   if (!std::ranges::equal(charter->revisions, charter_.revisions, same) || charter->lost != charter_.lost) {
-    const auto atlas =
-        Atlas::draw(charter->revisions, atlas_.get(), charter->withdrawn, charter->last_unnamed_version, charter->lost);
-    SOJOURN_TRY(atlas);
-    atlas_ = *atlas;
+    const auto timeline = NetworkTimeline::draw(charter->revisions, timeline_.get(), charter->withdrawn,
+                                                charter->last_unnamed_version, charter->lost);
+    SOJOURN_TRY(timeline);
+    timeline_ = *timeline;
   }
   charter_ = std::move(*charter);
   quorum_ = Quorum(charter_.seats, records_);
@@ -169,9 +170,9 @@ void Agreement::read() {
     const Nanos pause = !waiting_.empty() ? 0ns : outcome || rolled_back_ ? poll_period : retry_period;
     poll_ = loop_.after(pause, [this] { read(); });
   };
-  Known known{records_, charter_.version, witnessed_blocks_, synced_ || has_witnesses()};
+  Known known{records_, charter_.version, witnessed_blocks_, synced_ || has_confirmers()};
   registry_.read(state_prefix, [this, finish, known = std::move(known)](Result<Registry::Entries> entries) {
-    awaits_witnesses_ = false;
+    awaits_confirmers_ = false;
     if (entries) return digest(*entries, known, finish);
     note_reach(false);
     finish(fail("cannot reach etcd: {}", entries.error().message));
@@ -209,10 +210,10 @@ void Agreement::digest(const Registry::Entries& entries, const Known& known, Don
   const Done adopt = [this, records = std::move(records), done = std::move(done),
                       is_witnessed = known.is_witnessed](const Result<>& outcome) {
     if (outcome) learn(records);
-    awaits_witnesses_ = outcome && !synced_ && !has_written_all_ && !(is_witnessed && has_witnesses());
-    synced_ |= outcome && !awaits_witnesses_;
+    awaits_confirmers_ = outcome && !synced_ && !has_written_all_ && !(is_witnessed && has_confirmers());
+    synced_ |= outcome && !awaits_confirmers_;
     note_reach(outcome.has_value());
-    done(awaits_witnesses_ ? fail("{} {}", self_, results::has_just_started) : outcome);
+    done(awaits_confirmers_ ? fail("{} {}", self_, results::has_just_started) : outcome);
   };
   stamp.version > charter_.version || from_backup() ? read_charter(adopt) : adopt({});
 }
@@ -366,7 +367,7 @@ void Agreement::read_wins(std::function<void(Result<Wins>)> done) {
 
 void Agreement::amend(std::function<Result<bool>(Charter&)> edit, Done done, Premise premise, int tries) {
   refresh([this, edit = std::move(edit), done = std::move(done), premise, tries](const Result<>& current) {
-    if (!current && !awaits_witnesses_) return done(current);
+    if (!current && !awaits_confirmers_) return done(current);
     Charter charter = charter_;
     const Result<bool> changed = edit(charter);
     if (!changed || !*changed) return done(changed.map([](bool) {}));

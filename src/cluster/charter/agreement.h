@@ -3,8 +3,8 @@
 #pragma once
 
 #include "base/registry.h"
-#include "cluster/charter/atlas.h"
 #include "cluster/charter/milestone.h"
+#include "cluster/charter/network_timeline.h"
 #include "cluster/charter/permit.h"
 #include "cluster/charter/quorum.h"
 #include "cluster/charter/unfinished.h"
@@ -21,7 +21,8 @@ class Agreement {
   using Done = std::function<void(Result<>)>;
 
   /// `draft` stands in until a charter is learned, and is the one that found() proposes.
-  Agreement(Loop& loop, Registry& registry, std::string self, Levels levels, Charter draft, AtlasPtr atlas);
+  Agreement(Loop& loop, Registry& registry, std::string self, Levels levels, Charter draft,
+            NetworkTimelinePtr timeline);
 
   [[nodiscard]] const std::string& self() const { return self_; }
   [[nodiscard]] bool founded() const { return charter_.cluster != 0; }
@@ -31,7 +32,7 @@ class Agreement {
   /// Nothing of a later level may be sent or written.
   [[nodiscard]] Level level() const { return founded() ? charter_.level : levels_.oldest; }
   [[nodiscard]] const SharedBytes& encoded_charter() const { return encoded_charter_; }
-  [[nodiscard]] const AtlasPtr& atlas() const { return atlas_; }
+  [[nodiscard]] const NetworkTimelinePtr& timeline() const { return timeline_; }
   [[nodiscard]] const ShardRecords& records() const { return records_; }
   [[nodiscard]] ShardSet shards_of(const std::string& collector) const;
   [[nodiscard]] ShardSet held() const { return held_; }
@@ -58,7 +59,7 @@ class Agreement {
   /// This process has been up to date at some time.
   [[nodiscard]] bool synced() const { return synced_; }
   /// The registry seems current, but nobody has been heard yet who would know better.
-  [[nodiscard]] bool awaits_witnesses() const { return awaits_witnesses_; }
+  [[nodiscard]] bool awaits_confirmers() const { return awaits_confirmers_; }
   /// The registry has no cluster, and this collector knows of none.
   [[nodiscard]] bool vacant() const { return vacant_; }
   /// What the registry held for this collector's disk when first read.
@@ -78,7 +79,7 @@ class Agreement {
   void note_succeeded();
   /// The most blocks that a probe has vouched for, if this copy had fewer at the time.
   [[nodiscard]] uint64_t witnessed_blocks() const { return witnessed_blocks_; }
-  /// Nothing until this process has been up to date, or a probe on a new folder would pass for a witness.
+  /// Nothing until this process has been up to date, or a probe on a new folder would pass for a confirmer.
   [[nodiscard]] std::optional<batch::Milestone> milestone() const;
   /// Succeeds once this copy has every change that was made before the call. Concurrent calls share one read.
   void refresh(Done done);
@@ -110,8 +111,8 @@ class Agreement {
   void read_wins(std::function<void(Result<Wins>)> done);
   void record_generation(uint64_t generation);
 
-  /// Until this holds, a process that has started is not up to date. See recovery/witnesses.h.
-  std::function<bool()> has_witnesses = [] { return true; };
+  /// Until this holds, a process that has started is not up to date. See recovery/confirmers.h.
+  std::function<bool()> has_confirmers = [] { return true; };
   Signal on_charter;
   Signal on_placement;
   Signal on_head;
@@ -143,7 +144,7 @@ class Agreement {
   Levels levels_;
   Charter charter_;
   SharedBytes encoded_charter_;
-  AtlasPtr atlas_;
+  NetworkTimelinePtr timeline_;
   ShardRecords records_;
   Spans spans_written_;  // Under this charter. A span only grows, so one that is the same now has been so since.
   ShardSet held_ = 0;
@@ -158,8 +159,8 @@ class Agreement {
   bool reaches_etcd_ = false;
   bool rolled_back_ = false;
   bool synced_ = false;
-  bool awaits_witnesses_ = false;
-  bool has_written_all_ = false;  // It has founded the cluster or restored etcd, and so needs no witness.
+  bool awaits_confirmers_ = false;
+  bool has_written_all_ = false;  // It has founded the cluster or restored etcd, and so needs no confirmer.
   bool vacant_ = false;
   bool restored_ = false;
   bool reading_ = false;

@@ -33,15 +33,15 @@ std::vector<uint32_t> kinds_of_sites(std::span<const ShardSite> sites, const sto
 
 }  // namespace
 
-void move_to_sites(const Atlas& atlas, Shard shard, store::FinalRanges& final) {
+void move_to_sites(const NetworkTimeline& timeline, Shard shard, store::FinalRanges& final) {
   const RangeSet span = final.gained_since({});
   RangeSet left;
-  for (const ShardSite& site : atlas.sites_in(shard)) {
+  for (const ShardSite& site : timeline.sites_in(shard)) {
     const RangeSet lacking = site.lanes.empty() ? RangeSet() : (span & site.seconds) - final.of_site(site.id);
     RangeSet in_all = lacking;
     RangeSet in_some;
     for (auto index = site.lanes.begin(); index != site.lanes.end() && !in_all.empty(); ++index) {
-      const auto& [lane, life] = atlas.lanes(shard)[*index];
+      const auto& [lane, life] = timeline.lanes(shard)[*index];
       in_all -= life - final.seconds(lane);
       in_some |= life;
     }
@@ -54,32 +54,32 @@ void move_to_sites(const Atlas& atlas, Shard shard, store::FinalRanges& final) {
   final.shorten();
 }
 
-std::vector<LaneLife> lanes_open_in(const Atlas& atlas, Shard shard, const store::FinalRanges& final,
+std::vector<LaneLife> lanes_open_in(const NetworkTimeline& timeline, Shard shard, const store::FinalRanges& final,
                                     const RangeSet& seconds) {
-  std::vector<bool> is_open(atlas.lanes(shard).size());
+  std::vector<bool> is_open(timeline.lanes(shard).size());
   for (const config::Lane lane : final.listed()) {
     if ((final.withheld(lane) & seconds).empty()) continue;
-    if (const auto index = atlas.index_of(shard, lane)) is_open[*index] = true;
+    if (const auto index = timeline.index_of(shard, lane)) is_open[*index] = true;
   }
-  for (const ShardSite& site : atlas.sites_in(shard)) {
+  for (const ShardSite& site : timeline.sites_in(shard)) {
     if (((seconds & site.seconds) - final.of_site(site.id)).empty()) continue;
     for (const uint32_t index : site.lanes) is_open[index] = true;
   }
   std::vector<LaneLife> lanes;
   for (size_t index = 0; index < is_open.size(); ++index) {
-    if (is_open[index]) lanes.push_back(atlas.lanes(shard)[index]);
+    if (is_open[index]) lanes.push_back(timeline.lanes(shard)[index]);
   }
   return lanes;
 }
 
-OpenSeconds open_seconds(const Atlas& atlas, Shard shard, const store::FinalRanges& final,
+OpenSeconds open_seconds(const NetworkTimeline& timeline, Shard shard, const store::FinalRanges& final,
                          const std::function<const RangeSet&(config::SiteId)>& near) {
-  const std::span<const ShardSite> sites = atlas.sites_in(shard);
-  const std::span<const LaneEnds> all_ends = atlas.ends(shard);
+  const std::span<const ShardSite> sites = timeline.sites_in(shard);
+  const std::span<const LaneEnds> all_ends = timeline.ends(shard);
   const std::vector<uint32_t> site_kinds = kinds_of_sites(sites, final, near);
   std::vector<bool> is_listed(all_ends.size());
   for (const config::Lane lane : final.listed()) {
-    if (const auto index = atlas.index_of(shard, lane)) is_listed[*index] = true;
+    if (const auto index = timeline.index_of(shard, lane)) is_listed[*index] = true;
   }
   OpenSeconds open;
   std::vector<RangeSet> by_end(sites.size());
@@ -92,7 +92,7 @@ OpenSeconds open_seconds(const Atlas& atlas, Shard shard, const store::FinalRang
     const uint64_t key = is_listed[index] ? (index + 1) << 32 : site_kinds[ends[0]] << 16 | site_kinds[ends[1]];
     if (std::exchange(last_key, key) != key) kind = kinds.try_emplace(key, kinds.size()).first->second;
     if (kind == open.by_kind.size()) {
-      const LaneLife& life = atlas.lanes(shard)[index];
+      const LaneLife& life = timeline.lanes(shard)[index];
       open.any |=
           open.by_kind.emplace_back(open_seconds(life, final, near(life.lane.low) | near(life.lane.high)), 0).first;
     }

@@ -3,17 +3,17 @@
 
 #include <functional>
 
-#include "cluster/charter/atlas.h"
+#include "cluster/charter/network_timeline.h"
 #include "store/final_ranges.h"
 
 namespace sojourn::cluster {
 
 /// Gives each site the seconds that are final in all of its lanes, and shortens the ranges. No lane's seconds change.
-void move_to_sites(const Atlas& atlas, Shard shard, store::FinalRanges& final);
+void move_to_sites(const NetworkTimeline& timeline, Shard shard, store::FinalRanges& final);
 
 /// In order: at least the lanes in which some of `seconds` are not final.
-[[nodiscard]] std::vector<LaneLife> lanes_open_in(const Atlas& atlas, Shard shard, const store::FinalRanges& final,
-                                                  const RangeSet& seconds);
+[[nodiscard]] std::vector<LaneLife> lanes_open_in(const NetworkTimeline& timeline, Shard shard,
+                                                  const store::FinalRanges& final, const RangeSet& seconds);
 
 /// Those of `near` in which the lane exists and is not final.
 [[nodiscard]] inline RangeSet open_seconds(const LaneLife& life, const store::FinalRanges& final,
@@ -29,7 +29,7 @@ struct OpenSeconds {
 };
 
 /// A lane's second is open if it is not final, and `near` gives it for one of the lane's ends.
-[[nodiscard]] OpenSeconds open_seconds(const Atlas& atlas, Shard shard, const store::FinalRanges& final,
+[[nodiscard]] OpenSeconds open_seconds(const NetworkTimeline& timeline, Shard shard, const store::FinalRanges& final,
                                        const std::function<const RangeSet&(config::SiteId)>& near);
 
 }  // namespace sojourn::cluster

@@ -1,4 +1,4 @@
-// Probes as witnesses of how far the chains had come. If etcd and the disks go back together, nothing else remembers.
+// Probes as confirmers of how far the chains had come. If etcd and the disks go back together, nothing else remembers.
 #pragma once
 
 #include "batch/link/report_sink.h"

@@ -13,7 +13,7 @@ class Quorum {
   /// A batch is acknowledged, and a block committed, once so many replicas in as many zones hold it.
   static constexpr size_t copies = replicas_per_shard / 2 + 1;
   /// Any so many replicas that have kept their disks include one of those holders.
-  static constexpr size_t witnesses = replicas_per_shard - copies + 1;
+  static constexpr size_t confirmers = replicas_per_shard - copies + 1;
 
   /// A cluster that is too small for that makes all the copies that it can.
   [[nodiscard]] static constexpr size_t copies_among(size_t replicas) { return std::min(replicas, copies); }

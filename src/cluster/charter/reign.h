@@ -50,7 +50,7 @@ struct LostTime {
   Since<2, batch::Retirements> retirements;  ///< The lost cluster's newest that a disk or a probe has shown.
   /// The end of what may have been closed without a probe, for those that had been given up. Set with its floor.
   Since<2, std::map<config::ProbeId, Second>> given_up_until;
-  /// The probes with no mark that got their floors after a witness had told which probes were retired.
+  /// The probes with no mark that got their floors after a confirmer had told which probes were retired.
   Since<2, std::optional<std::vector<config::ProbeId>>> witnessed;
 
   /// For a probe that proves nothing.

@@ -2,7 +2,7 @@
 // rows that still waited can be judged from the input that survives (docs/cluster.md).
 #pragma once
 
-#include "cluster/charter/atlas.h"
+#include "cluster/charter/network_timeline.h"
 #include "store/final_ranges.h"
 
 namespace sojourn::cluster {

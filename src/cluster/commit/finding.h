@@ -11,7 +11,7 @@ using VerdictPtr = std::shared_ptr<const match::Verdict>;
 
 struct Question {
   Second second = 0;
-  uint32_t lane_index = 0;  ///< Among the shard's lanes in the atlas.
+  uint32_t lane_index = 0;  ///< Among the shard's lanes in the timeline.
   config::Lane lane;
   match::SegmentSet wanted = 0;  ///< With none, the second is only scouted.
   bool needs_rows = true;        ///< Provisional ones, for the segments that do not settle.

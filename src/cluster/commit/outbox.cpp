@@ -68,7 +68,7 @@ Outbox::News Outbox::carry_on() {
 
 bool Outbox::can_judge() const {
   const Agreement& agreement = all_.the_.agreement;
-  return judging_ && judging_->atlas == agreement.atlas() &&
+  return judging_ && judging_->timeline == agreement.timeline() &&
          (all_.the_.chains.is_current(shard_) || agreement.records()[shard_].head.hash == proposed_);
 }
 
@@ -158,9 +158,11 @@ void Outbox::propose(int64_t backlog_bytes) {
   // A slow disk must not take a thread from matching.
   the.loop.compute(
       queue_.spilled_bytes() > 0 ? Pool::disk : Pool::compute,
-      [atlas = judging_->atlas, shard = shard_, parent = tip(),
+      [timeline = judging_->timeline, shard = shard_, parent = tip(),
        settlements = queue_.next_block(judging_->live_from(), backlog_bytes),
-       rowless = judging_->rowless(tip().final)] { return build_block(*atlas, shard, parent, settlements, rowless); },
+       rowless = judging_->rowless(tip().final)] {
+        return build_block(*timeline, shard, parent, settlements, rowless);
+      },
       [this, finish, starts = starts_, base = the.agreement.records()[shard_],
        version = the.agreement.charter().version](Proposal proposal) {
         if (starts == starts_) proposed_ = proposal.hash;

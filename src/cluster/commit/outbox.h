@@ -25,7 +25,7 @@ class Outbox {
 
   /// What it asks of whoever judges the shard.
   struct Judging {
-    AtlasPtr atlas;  ///< Lane indices are of this one.
+    NetworkTimelinePtr timeline;  ///< Lane indices are of this one.
     std::function<Rowless(const FinalPtr&)> rowless;
     std::function<bool(const store::FinalRanges&)> has_idle_seconds;  ///< A reader may be waiting for those.
     std::function<bool(const FinalPtr&)> has_quiet_seconds;

@@ -39,7 +39,7 @@ bool add_settled_rows(const Settlement& settlement, std::vector<results::Sheet>&
 
 }  // namespace
 
-Proposal build_block(const Atlas& atlas, Shard shard, const Chains::Tip& parent,
+Proposal build_block(const NetworkTimeline& timeline, Shard shard, const Chains::Tip& parent,
                      std::span<const Settlement> settlements, const Rowless& rowless) {
   Proposal proposal;
   store::FinalRanges final = *parent.final;
@@ -55,7 +55,7 @@ Proposal build_block(const Atlas& atlas, Shard shard, const Chains::Tip& parent,
   for (const auto& [lane, seconds] : rowless.withheld) final.withhold(lane, seconds);
   for (const auto& [site, seconds] : rowless.sites) final.add_to_site(shard, site, seconds);
   for (const auto& [fingerprint, seconds] : rowless.fingerprints) final.fingerprints[fingerprint] |= seconds;
-  move_to_sites(atlas, shard, final);
+  move_to_sites(timeline, shard, final);
   std::ranges::stable_sort(sheets, {}, [](const results::Sheet& sheet) { return sheet.name.table; });
   const SharedBytes body = results::body_of(sheets);
   proposal.block = {{shard, parent.head.height + 1, parent.head.hash, results::hash_of_body(body), final.encode()},
@@ -63,7 +63,7 @@ Proposal build_block(const Atlas& atlas, Shard shard, const Chains::Tip& parent,
   proposal.hash = results::hash_of(proposal.block.header);
   proposal.span = final.gained_since({});
   proposal.unfinished =
-      unfinished_in(final, proposal.span, lanes_open_in(atlas, shard, final, older_part_of(proposal.span)));
+      unfinished_in(final, proposal.span, lanes_open_in(timeline, shard, final, older_part_of(proposal.span)));
   return proposal;
 }
 

@@ -18,7 +18,7 @@ struct Proposal {
 };
 
 /// `settlements` are not final at `parent`. Any thread may call this, and it blocks if their rows are in files.
-[[nodiscard]] Proposal build_block(const Atlas& atlas, Shard shard, const Chains::Tip& parent,
+[[nodiscard]] Proposal build_block(const NetworkTimeline& timeline, Shard shard, const Chains::Tip& parent,
                                    std::span<const Settlement> settlements, const Rowless& rowless);
 
 class Proposer {

@@ -42,19 +42,19 @@ bool FramelessStreams::holds(config::ProbeId probe) const {
 }
 
 /// A stage's taps cannot all be standbys. A lone one has done this waiting itself, before it declared anything.
-bool FramelessStreams::awaits_whole_stage(config::ProbeId probe, const Atlas& atlas, Nanos now) const {
-  const config::Probe* own = atlas.probe(probe);
+bool FramelessStreams::awaits_whole_stage(config::ProbeId probe, const NetworkTimeline& timeline, Nanos now) const {
+  const config::Probe* own = timeline.probe(probe);
   if (own == nullptr || now - streams_.at(probe).noticed_at >= batch::writer_patience) return false;
-  auto partners = atlas.sites().at(own->site) | std::views::filter([&](config::ProbeId id) {
-                    const config::Probe* other = atlas.newest()->probe(id);
+  auto partners = timeline.sites().at(own->site) | std::views::filter([&](config::ProbeId id) {
+                    const config::Probe* other = timeline.newest()->probe(id);
                     return other != nullptr && config::are_partners(*own, *other);
                   });
   return !partners.empty() && std::ranges::all_of(partners, [this](config::ProbeId id) { return holds(id); });
 }
 
-RangeSet FramelessStreams::closed_by(config::ProbeId probe, const Run& run, const Atlas& atlas, Nanos now,
+RangeSet FramelessStreams::closed_by(config::ProbeId probe, const Run& run, const NetworkTimeline& timeline, Nanos now,
                                      Slot present) const {
-  if (awaits_whole_stage(probe, atlas, now)) return {};
+  if (awaits_whole_stage(probe, timeline, now)) return {};
   const Nanos since = last_beginning_ ? now - *last_beginning_ : old_grace;
   if (now - streams_.at(probe).noticed_at < first_grace || since < live_grace) return {};
   const RangeSet& declared = run.gaps.at(batch::frameless_reason);

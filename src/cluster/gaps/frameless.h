@@ -4,7 +4,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "cluster/charter/atlas.h"
+#include "cluster/charter/network_timeline.h"
 #include "cluster/gaps/runs.h"
 
 namespace sojourn::cluster {
@@ -18,11 +18,11 @@ class FramelessStreams {
 
   [[nodiscard]] bool holds(config::ProbeId probe) const;
   /// Of a probe that it holds, whose current run is `run`. `present` is `now` on the axis.
-  [[nodiscard]] RangeSet closed_by(config::ProbeId probe, const Run& run, const Atlas& atlas, Nanos now,
+  [[nodiscard]] RangeSet closed_by(config::ProbeId probe, const Run& run, const NetworkTimeline& timeline, Nanos now,
                                    Slot present) const;
 
  private:
-  [[nodiscard]] bool awaits_whole_stage(config::ProbeId probe, const Atlas& atlas, Nanos now) const;
+  [[nodiscard]] bool awaits_whole_stage(config::ProbeId probe, const NetworkTimeline& timeline, Nanos now) const;
 
   struct Stream {
     uint64_t incarnation = 0;

@@ -42,28 +42,28 @@ uint64_t bit_of(size_t index) { return uint64_t{1} << index % 64; }
 
 }  // namespace
 
-Coverage::Coverage(const Loop& loop, Agreement& agreement, Peers& peers, Intake& intake, Ledger& ledger,
-                   const Roll& roll)
-    : loop_(loop), agreement_(agreement), peers_(peers), intake_(intake), ledger_(ledger), roll_(roll) {
-  follow_atlas();
-  agreement.on_charter.listen([this] { follow_atlas(); });
-  for (Signal* signal : {&agreement.on_charter, &agreement.on_placement, &ledger.on_comeback})
+Coverage::Coverage(const Loop& loop, Agreement& agreement, Peers& peers, Intake& intake, ProbeRuns& probe_runs,
+                   const ProbeLiveness& liveness)
+    : loop_(loop), agreement_(agreement), peers_(peers), intake_(intake), probe_runs_(probe_runs), liveness_(liveness) {
+  follow_timeline();
+  agreement.on_charter.listen([this] { follow_timeline(); });
+  for (Signal* signal : {&agreement.on_charter, &agreement.on_placement, &probe_runs.on_comeback})
     signal->listen([this] { ++epoch_; });
-  ledger.on_comeback.listen([this] { any_replays_.reset(); });
+  probe_runs.on_comeback.listen([this] { any_replays_.reset(); });
   peers.on_change.listen([this] { follow_peers(); });
   intake.on_holding = [this](const store::Holding& holding) {
     if (const Slot last = holding.slots.hull().end - 1; last > newest_known_)
       std::tie(newest_known_, newest_known_at_) = std::pair(last, loop_.steady_now());
     if (frameless_.note_batch(holding.probe, holding.incarnation, loop_.steady_now())) ++epoch_;
-    const bool is_pausing = loop_.steady_now() - ledger_.last_comeback().at < replay_comeback_grace;
+    const bool is_pausing = loop_.steady_now() - probe_runs_.last_comeback().at < replay_comeback_grace;
     if (is_pausing && any_replays_ == false && replays(holding.probe)) {
       any_replays_ = true;
       ++epoch_;
     }
     note_change(holding.probe, holding.shards);
   };
-  ledger.on_page = [this](config::ProbeId probe) {
-    if (frameless_.note_runs(probe, ledger_.page(probe)->runs, loop_.steady_now())) ++epoch_;
+  probe_runs.on_page = [this](config::ProbeId probe) {
+    if (frameless_.note_runs(probe, probe_runs_.page(probe)->runs, loop_.steady_now())) ++epoch_;
     note_change(probe, all_shards);
   };
 }
@@ -76,12 +76,12 @@ void Coverage::follow_peers() {
   peer_standings_ = std::move(standings);
 }
 
-void Coverage::follow_atlas() {
-  if (std::exchange(atlas_, agreement_.atlas()) == agreement_.atlas()) return;
+void Coverage::follow_timeline() {
+  if (std::exchange(timeline_, agreement_.timeline()) == agreement_.timeline()) return;
   views_.clear();
   places_.clear();
-  for (const auto& [site, probes] : atlas_->sites()) views_[site] = {};
-  for (const auto& [site, probes] : atlas_->sites()) {
+  for (const auto& [site, probes] : timeline_->sites()) views_[site] = {};
+  for (const auto& [site, probes] : timeline_->sites()) {
     for (size_t index = 0; index < probes.size(); ++index)
       places_[probes[index]].push_back({&views_.at(site), bit_of(index)});
   }
@@ -114,8 +114,8 @@ const SiteInputPtr& Coverage::site(const Vantage& vantage, config::SiteId id) co
 void Coverage::renew(View& view, const Vantage& vantage, config::SiteId id) const {
   std::shared_ptr<SiteInput> changed;
   if (!view.input) {
-    view.input = changed = std::make_shared<SiteInput>(SiteInput{.atlas = atlas_});
-    for (const config::ProbeId probe : atlas_->sites().at(id)) changed->probes.emplace_back(probe, Usable());
+    view.input = changed = std::make_shared<SiteInput>(SiteInput{.timeline = timeline_});
+    for (const config::ProbeId probe : timeline_->sites().at(id)) changed->probes.emplace_back(probe, Usable());
   }
   view.fleeting = false;
   for (size_t index = 0; index < view.input->probes.size(); ++index) {
@@ -158,7 +158,7 @@ Coverage::Vantage Coverage::vantage(Shard shard) const {
     if (has(peer->condition.intact, shard)) intact.push_back(peer->heard_through);
   }
   std::ranges::sort(intact, std::greater());
-  vantage.sure_through = std::max(all, intact.size() >= Quorum::witnesses ? intact[Quorum::witnesses - 1] : 0ns);
+  vantage.sure_through = std::max(all, intact.size() >= Quorum::confirmers ? intact[Quorum::confirmers - 1] : 0ns);
   // One fast clock must not close time that is yet to come, so the other replicas or a probe must bear it out.
   Nanos wall = step_guard_.sure_time(vantage.now, peers_.wall_now(), intake_.newest_slot());
   for (const Peer* peer : vantage.others) {
@@ -199,16 +199,16 @@ Usable Coverage::usable(const Vantage& vantage, config::ProbeId probe) const {
   for (const store::Holding& unread : intake_.unread().of(probe)) {
     usable.known |= unread.slots;
     // Only the longest wait closes it, unless another replica can give it.
-    if (has(unread.shards, vantage.shard)) taken |= unread.slots - roll_.given_up(probe);
+    if (has(unread.shards, vantage.shard)) taken |= unread.slots - liveness_.given_up(probe);
   }
   usable.covered = usable.batches;
   usable.claimed_through = claimed_through(probe, usable.known);
   add_gaps(usable, vantage, probe, taken);
-  if (const Ledger::Page* page = ledger_.page(probe); page != nullptr && !page->runs.empty()) {
+  if (const ProbeRuns::Page* page = probe_runs_.page(probe); page != nullptr && !page->runs.empty()) {
     const Run& run = current_run(page->runs)->second;
     const auto is_last = [&](const auto& ending) { return is_all_over(vantage, ending.second); };
     // A retirement closes all the time until its return, and not just a measurement's last seconds.
-    const bool is_over = !roll_.retired_since(probe) && std::ranges::any_of(run.endings, is_last);
+    const bool is_over = !liveness_.retired_since(probe) && std::ranges::any_of(run.endings, is_last);
     usable.term = term_of(page->runs, usable.known, is_over);
     usable.may_resume = is_over && ends_a_stream(page->runs);
   }
@@ -218,10 +218,10 @@ Usable Coverage::usable(const Vantage& vantage, config::ProbeId probe) const {
 
 void Coverage::allow_for_loss(Usable& usable, config::ProbeId probe, const LostTime& lost) const {
   const bool has_floor = lost.floors.contains(probe);
-  if (!has_floor && !atlas_->floorless().contains(probe)) return;
-  const Ledger::Page* page = ledger_.page(probe);
+  if (!has_floor && !timeline_->floorless().contains(probe)) return;
+  const ProbeRuns::Page* page = probe_runs_.page(probe);
   const bool is_known = page != nullptr && !page->runs.empty();
-  // The ledger may have gone with the results, and seconds before a probe's term pass for no traffic.
+  // The list of runs may have gone with the results, and seconds before a probe's term pass for no traffic.
   Slot floor = (has_floor ? lost.floors.at(probe) : lost.highest_floor()).slot;
   // With no mark, its lanes may be judged from the other probes' floors on.
   if (lost.is_witnessed(probe)) {
@@ -239,9 +239,9 @@ void Coverage::allow_for_loss(Usable& usable, config::ProbeId probe, const LostT
 }
 
 Slot Coverage::claimed_through(config::ProbeId probe, const RangeSet& known) const {
-  if (roll_.retired_since(probe)) return latest_slot;
+  if (liveness_.retired_since(probe)) return latest_slot;
   Slot through = known.empty() ? earliest_slot : known.hull().end;
-  const Ledger::Page* page = ledger_.page(probe);
+  const ProbeRuns::Page* page = probe_runs_.page(probe);
   if (page == nullptr || page->runs.empty()) return through;
   // An ending closed time until the next run was heard.
   const Run& current = current_run(page->runs)->second;
@@ -255,7 +255,7 @@ Slot Coverage::claimed_through(config::ProbeId probe, const RangeSet& known) con
 
 /// What the time before a past run's first batch and after its last does not close just now.
 RangeSet Coverage::paused_slots(const Vantage& vantage) const {
-  const Ledger::Comeback& comeback = ledger_.last_comeback();
+  const ProbeRuns::Comeback& comeback = probe_runs_.last_comeback();
   const Nanos since = vantage.now - comeback.at;
   if (comeback.runs == 0 || since >= replay_comeback_grace) return {};
   if (since < live_comeback_grace) return all_time;
@@ -265,7 +265,7 @@ RangeSet Coverage::paused_slots(const Vantage& vantage) const {
 }
 
 bool Coverage::replays(config::ProbeId probe) const {
-  const Ledger::Page* page = ledger_.page(probe);
+  const ProbeRuns::Page* page = probe_runs_.page(probe);
   if (page == nullptr || page->runs.empty()) return false;
   const auto run = current_run(page->runs);
   const Slot old_before = slot_at(run->second.began + live_comeback_grace) - replay_age_slots;
@@ -279,9 +279,9 @@ bool Coverage::replays(config::ProbeId probe) const {
 }
 
 RangeSet Coverage::left_to_other_copies(config::ProbeId probe, const Runs& runs, bool& fleeting) const {
-  const SlotRange reach = atlas_->eras().back().reach(0, Reach::widest);
+  const SlotRange reach = timeline_->eras().back().reach(0, Reach::widest);
   RangeSet slots = left_to_live_run(runs, reach.end - reach.begin);
-  for (const uint64_t origin : roll_.origins_in_touch(probe)) {
+  for (const uint64_t origin : liveness_.origins_in_touch(probe)) {
     if (origin == current_run(runs)->second.origin) continue;
     const auto other = last_run_of(runs, origin);
     if (other != runs.end() && !other->second.endings.empty()) continue;
@@ -295,12 +295,12 @@ RangeSet Coverage::left_to_other_copies(config::ProbeId probe, const Runs& runs,
 /// replay, and tell nothing.
 Slot Coverage::borne_out(const Vantage& vantage, config::ProbeId probe) const {
   const Slot by_batches = intake_.newest_slot() + 1 + (vantage.now - intake_.newest_slot_at()) / slot_length;
-  const auto is_live = [&](const Ledger::Page* page) {
+  const auto is_live = [&](const ProbeRuns::Page* page) {
     if (page == nullptr || page->runs.empty()) return false;
     const auto& [incarnation, run] = *current_run(page->runs);
     return is_live_by_own_clock(incarnation, start_of(vantage.sure_slot) - run.began, intake_.newest_slot() + 1);
   };
-  const bool bear_out = vantage.sure_slot - by_batches < most_clock_lead || is_live(ledger_.page(probe));
+  const bool bear_out = vantage.sure_slot - by_batches < most_clock_lead || is_live(probe_runs_.page(probe));
   return bear_out ? std::min(by_batches, vantage.sure_slot) : vantage.sure_slot;
 }
 
@@ -309,7 +309,7 @@ bool Coverage::is_all_over(const Vantage& vantage, Slot ended) const {
   // It is also quiet while no disk takes reports.
   if (vantage.now - offers_checked_at_ >= fleeting_view_lasts) {
     offers_checked_at_ = vantage.now;
-    is_any_offered_ = roll_.oldest_offered() != latest_slot;
+    is_any_offered_ = liveness_.oldest_offered() != latest_slot;
   }
   return !is_any_offered_;
 }
@@ -322,7 +322,8 @@ Slot Coverage::end_of_ending(const Vantage& vantage, config::ProbeId probe, cons
   // A live run's own time axis tells when it ended, whatever the collectors' clocks say.
   Slot end = ended_live(ended, from) ? from : slot_at(run.ended);
   // It may take long to deliver its backlog, and until then no other run can have its folder.
-  if (const Roll::Heard* heard = roll_.heard(probe); heard != nullptr && heard->status.origin == run.origin) {
+  if (const ProbeLiveness::Heard* heard = liveness_.heard(probe);
+      heard != nullptr && heard->status.origin == run.origin) {
     const Slot read = borne_out(vantage, probe) - (vantage.now - heard->at) / slot_length;
     // A status may have lain in a socket for long.
     const Slot sent = slot_at(run.began + std::chrono::seconds(heard->status.running_seconds));
@@ -330,11 +331,11 @@ Slot Coverage::end_of_ending(const Vantage& vantage, config::ProbeId probe, cons
   }
   if (is_all_over(vantage, std::max(from, end))) {
     const Slot newest = std::max(newest_known_, from - 1);
-    RangeSet last_seconds = atlas_->readers(SlotRange{newest, newest + 1}, Reach::usual);
+    RangeSet last_seconds = timeline_->readers(SlotRange{newest, newest + 1}, Reach::usual);
     // So would a replay's last roll-ups. The idle seconds in them still stay open until a reader asks.
-    if (ends_a_replay(ledger_.page(probe)->runs) && !last_seconds.empty())
+    if (ends_a_replay(probe_runs_.page(probe)->runs) && !last_seconds.empty())
       last_seconds.add(end_of_roll_ups(last_seconds.hull().end - 1) - 1);
-    end = std::max(end, atlas_->reach(last_seconds, Reach::widest).hull().end);
+    end = std::max(end, timeline_->reach(last_seconds, Reach::widest).hull().end);
   }
   return std::min(end, vantage.sure_slot);
 }
@@ -348,7 +349,7 @@ void Coverage::add_gaps(Usable& usable, const Vantage& vantage, config::ProbeId 
     taken |= fresh;
     usable.covered |= fresh;
   };
-  if (const Ledger::Page* page = ledger_.page(probe); page != nullptr && !page->runs.empty()) {
+  if (const ProbeRuns::Page* page = probe_runs_.page(probe); page != nullptr && !page->runs.empty()) {
     // Until the newest gap is confirmed, no other may close its slots under another reason.
     usable.fleeting = page->changed_at > vantage.sure_through;
     if (usable.fleeting) return;
@@ -358,12 +359,12 @@ void Coverage::add_gaps(Usable& usable, const Vantage& vantage, config::ProbeId 
     RangeSet paused = paused_slots(vantage);
     // The edges of what it has already sent need not wait.
     if (!paused.empty()) {
-      const SlotRange reach = agreement_.atlas()->eras().back().reach(0, Reach::usual);
+      const SlotRange reach = agreement_.timeline()->eras().back().reach(0, Reach::usual);
       for (const SlotRange sent : usable.batches)
         paused -= SlotRange{sent.begin + reach.begin - slots_per_second, sent.end + reach.end};
     }
     // So do earlier runs' openings, unless they are known to be this folder's.
-    const bool may_come_back = !run.endings.empty() && page->runs.size() < ledger_.last_comeback().runs;
+    const bool may_come_back = !run.endings.empty() && page->runs.size() < probe_runs_.last_comeback().runs;
     for (const auto& declarer : page->runs) {
       const bool is_own = shares_folder(page->runs, current, declarer);
       for (const auto& [reason, slots] : declarer.second.gaps) {
@@ -375,7 +376,7 @@ void Coverage::add_gaps(Usable& usable, const Vantage& vantage, config::ProbeId 
       }
     }
     if (frameless_.holds(probe))
-      close(frameless_.closed_by(probe, run, *atlas_, vantage.now, vantage.sure_slot) - spared, incarnation,
+      close(frameless_.closed_by(probe, run, *timeline_, vantage.now, vantage.sure_slot) - spared, incarnation,
             Reason::not_capturing);
     usable.fleeting |= !run.endings.empty() || frameless_.holds(probe);
     for (const auto& [reason, from] : run.endings) {
@@ -383,11 +384,11 @@ void Coverage::add_gaps(Usable& usable, const Vantage& vantage, config::ProbeId 
       close(may_come_back ? slots - paused : slots, incarnation, reason);
     }
   }
-  if (const auto since = roll_.retired_since(probe); since && *since <= vantage.sure_through) {
+  if (const auto since = liveness_.retired_since(probe); since && *since <= vantage.sure_through) {
     usable.fleeting = true;
     close(SlotRange{earliest_slot, borne_out(vantage, probe)}, 0, Reason::retired);
   }
-  if (vantage.now - vantage.sure_through < 1s) close(roll_.given_up(probe), 0, Reason::never_reported);
+  if (vantage.now - vantage.sure_through < 1s) close(liveness_.given_up(probe), 0, Reason::never_reported);
 }
 
 }  // namespace sojourn::cluster

@@ -5,7 +5,7 @@
 #include "cluster/gaps/frameless.h"
 #include "cluster/gaps/step_guard.h"
 #include "cluster/input/intake.h"
-#include "cluster/input/roll.h"
+#include "cluster/input/probe_liveness.h"
 
 namespace sojourn::cluster {
 
@@ -29,8 +29,8 @@ struct Usable {
 
 /// One site's input, for one shard.
 struct SiteInput {
-  std::vector<std::pair<config::ProbeId, Usable>> probes;  ///< In the order of Atlas::sites().
-  AtlasPtr atlas;
+  std::vector<std::pair<config::ProbeId, Usable>> probes;  ///< In the order of NetworkTimeline::sites().
+  NetworkTimelinePtr timeline;
 };
 using SiteInputPtr = std::shared_ptr<const SiteInput>;
 
@@ -48,7 +48,8 @@ class Coverage {
     Nanos now{};
   };
 
-  Coverage(const Loop& loop, Agreement& agreement, Peers& peers, Intake& intake, Ledger& ledger, const Roll& roll);
+  Coverage(const Loop& loop, Agreement& agreement, Peers& peers, Intake& intake, ProbeRuns& probe_runs,
+           const ProbeLiveness& liveness);
 
   [[nodiscard]] Vantage vantage(Shard shard) const;
   /// The same pointer for as long as the input is the same, and then it costs next to nothing. The reference is valid
@@ -73,7 +74,7 @@ class Coverage {
 
   [[nodiscard]] Usable usable(const Vantage& vantage, config::ProbeId probe) const;
   void allow_for_loss(Usable& usable, config::ProbeId probe, const LostTime& lost) const;
-  void follow_atlas();
+  void follow_timeline();
   void follow_peers();
   void note_change(config::ProbeId probe, ShardSet shards);
   void renew(View& view, const Vantage& vantage, config::SiteId id) const;
@@ -97,9 +98,9 @@ class Coverage {
   const Agreement& agreement_;
   const Peers& peers_;
   const Intake& intake_;
-  const Ledger& ledger_;
-  const Roll& roll_;
-  AtlasPtr atlas_;
+  const ProbeRuns& probe_runs_;
+  const ProbeLiveness& liveness_;
+  NetworkTimelinePtr timeline_;
   FramelessStreams frameless_;
   Slot newest_known_ = intake_.newest_slot();  // On any disk, since this one may be full.
   Nanos newest_known_at_ = loop_.steady_now();

@@ -63,13 +63,13 @@ Retried retry(store::InputStore& store, const std::vector<store::Holding>& unrea
 
 }  // namespace
 
-Intake::Intake(Loop& loop, const Scheduler& scheduler, const Agreement& agreement, Peers& peers, Ledger& ledger,
+Intake::Intake(Loop& loop, const Scheduler& scheduler, const Agreement& agreement, Peers& peers, ProbeRuns& probe_runs,
                store::InputStore& store, store::Inventory inventory, store::Inventory unsure)
     : loop_(loop),
       scheduler_(scheduler),
       agreement_(agreement),
       peers_(peers),
-      ledger_(ledger),
+      probe_runs_(probe_runs),
       store_(store),
       inventory_(std::move(inventory)),
       unsure_{{nullptr, std::move(unsure)}},
@@ -96,7 +96,7 @@ Intake::Intake(Loop& loop, const Scheduler& scheduler, const Agreement& agreemen
     if (!awaited_.empty()) acknowledge_.request();
   };
   on_input.listen(look);
-  ledger.on_saved.listen(look);
+  probe_runs.on_saved.listen(look);
   repeat(loop, 100ms, look);
   peers.on_change.listen([this] { note_any_failure(); });
   // Only a write that succeeds clears the error, and a collector that reports one may be given nothing more to write.
@@ -127,7 +127,7 @@ RangeSet Intake::known_slots(config::ProbeId probe) const {
 
 Slot Intake::known_through() const {
   Slot through = earliest_slot;
-  for (const auto& [site, probes] : agreement_.atlas()->sites()) {
+  for (const auto& [site, probes] : agreement_.timeline()->sites()) {
     for (const config::ProbeId probe : probes) {
       if (const RangeSet slots = known_slots(probe); !slots.empty()) through = std::max(through, slots.hull().end);
     }
@@ -161,7 +161,7 @@ bool Intake::is_out_of_turn(Slot slot, Slot offered) const {
   // One disk that is full by itself takes nothing, and holds nobody up.
   if (!store_.is_filling() || disk_problem() || offered >= newest_slot_ - lead_on_full_disks) return false;
   // Until a site is live again, all other sites' input for its lanes piles up too.
-  const SlotRange read_by_live = agreement_.atlas()->eras().back().reach(second_of(newest_slot_), Reach::widest);
+  const SlotRange read_by_live = agreement_.timeline()->eras().back().reach(second_of(newest_slot_), Reach::widest);
   // But the disk must hold what its live seconds read, and as much for the oldest of its backlog.
   const uint64_t slots_held = 2 * (read_by_live.end - read_by_live.begin);
   if (slot >= read_by_live.begin &&
@@ -183,7 +183,7 @@ Result<> Intake::admit(config::ProbeId probe) const {
   if (!agreement_.founded()) return fail("{} has not joined the cluster yet", agreement_.self());
   if (agreement_.charter().seat(agreement_.self()) == nullptr)
     return fail("{} is not a member of the cluster", agreement_.self());
-  if (agreement_.atlas()->probe(probe) == nullptr)
+  if (agreement_.timeline()->probe(probe) == nullptr)
     return fail("the cluster's network file does not have this probe; run `sojourn apply`");
   if (!can_make_copies()) return fail("{} cannot reach enough collectors to make two copies", agreement_.self());
   return {};
@@ -229,7 +229,7 @@ void Intake::hear_of_closed(const store::BatchId& id) {
 
 void Intake::save(const batch::Gap& gap, Done done) {
   if (const Result<> admitted = admit(gap.probe); !admitted) return refuse(admitted.error(), std::move(done));
-  ledger_.add(gap);
+  probe_runs_.add(gap);
   awaited_.push_back({.gap = gap, .since = loop_.steady_now(), .done = std::move(done)});
   acknowledge_.request();
 }
@@ -334,7 +334,7 @@ void Intake::acknowledge() {
   for (Awaited& awaited : std::exchange(awaited_, {})) {
     const auto holds = [&](const Peer* peer) { return shards_at(peer, awaited.probe, awaited.slot); };
     const Nanos patience = awaited.met_failure ? longest_wait_while_failing : longest_wait;
-    if (awaited.gap ? ledger_.has_quorum(*awaited.gap) : with_quorum(holds) == all_shards) {
+    if (awaited.gap ? probe_runs_.has_quorum(*awaited.gap) : with_quorum(holds) == all_shards) {
       counters_.batches_saved += awaited.gap ? 0 : 1;
       counters_.records_received += awaited.records;
       awaited.done({});
@@ -350,7 +350,7 @@ void Intake::acknowledge() {
 
 void Intake::write(std::vector<store::Parcel> parcels, Task done) {
   if (store_.room() != store::Room::plenty) announce_failure();
-  const config::Network& network = *agreement_.atlas()->newest();
+  const config::Network& network = *agreement_.timeline()->newest();
   const Nanos now = peers_.wall_now();
   bool is_urgent = done != nullptr;
   for (store::Parcel& parcel : parcels) {
@@ -485,7 +485,7 @@ void Intake::prune(const RangeSet& needed) {
   const Slot offered = oldest_offered();
   oldest_needed_ = needed.contains(offered) ? SlotRange{} : SlotRange{offered, offered + slots_per_second};
   for (const SlotRange& range : needed) {
-    const SlotRange reach = agreement_.atlas()->era_at(second_of(range.begin)).reach(0, Reach::widest);
+    const SlotRange reach = agreement_.timeline()->era_at(second_of(range.begin)).reach(0, Reach::widest);
     if (&range == needed.begin() || range.contains(offered))
       oldest_needed_.add({range.begin, range.begin + (reach.end - reach.begin)});
   }

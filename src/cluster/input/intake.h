@@ -3,7 +3,7 @@
 #pragma once
 
 #include "cluster/input/disk_pace.h"
-#include "cluster/input/ledger.h"
+#include "cluster/input/probe_runs.h"
 #include "cluster/schedule/scheduler.h"
 
 namespace sojourn::cluster {
@@ -27,7 +27,7 @@ class Intake {
     uint64_t records_received = 0;
   };
 
-  Intake(Loop& loop, const Scheduler& scheduler, const Agreement& agreement, Peers& peers, Ledger& ledger,
+  Intake(Loop& loop, const Scheduler& scheduler, const Agreement& agreement, Peers& peers, ProbeRuns& probe_runs,
          store::InputStore& store, store::Inventory inventory, store::Inventory unsure);
 
   /// Batches come in groups this far apart. More probes make longer waits worthwhile.
@@ -137,7 +137,7 @@ class Intake {
   const Scheduler& scheduler_;
   const Agreement& agreement_;
   Peers& peers_;
-  Ledger& ledger_;
+  ProbeRuns& probe_runs_;
   store::InputStore& store_;
   store::Inventory inventory_;
   store::Inventory unread_;

@@ -125,7 +125,7 @@ TEST(Keeping, InputThatFailsToReadForAWhileCountsOnceItReads) {
   }
 }
 
-TEST(Keeping, ALedgerThatFailsToReadAtTheStartIsTakenInLater) {
+TEST(Keeping, ProbeRunsThatFailToReadAtTheStartAreTakenInLater) {
   constexpr Second then = 1'400'000'000;
   Rig rig(1, 1, 2);
   for (const char* name : {"s0-e", "s0-h"}) rig.replay(name, then, then + 10);

@@ -35,14 +35,14 @@ SlotRange just(Second second) { return {second, second + 1}; }
 
 }  // namespace
 
-Agenda::Agenda(AtlasPtr atlas, Shard shard, SurveyMemo& memo)
-    : atlas_(std::move(atlas)),
+Agenda::Agenda(NetworkTimelinePtr timeline, Shard shard, SurveyMemo& memo)
+    : timeline_(std::move(timeline)),
       shard_(shard),
-      survey_(*atlas_, shard, memo),
-      quiet_(*atlas_, shard, survey_),
+      survey_(*timeline_, shard, memo),
+      quiet_(*timeline_, shard, survey_),
       states_(lanes().size()) {
   // With so few lanes, judging all at once is quicker than first skimming what waits. That counts most in a failover.
-  if (lanes().size() > atlas_->sites_in(shard).size()) return;
+  if (lanes().size() > timeline_->sites_in(shard).size()) return;
   for (uint32_t index = 0; index < states_.size(); ++index) {
     states_[index] = std::make_unique<LaneState>();
     states_[index]->is_untried = true;
@@ -58,7 +58,7 @@ void Agenda::review(const Coverage& coverage, const FinalPtr& final, const Clima
   const bool wants_more = climate.roll_ups > std::exchange(climate_, climate).roll_ups;
   final_ = final;
   survey_.update(coverage, climate.wall_now, climate.reader_waits);
-  wait_slots_ = atlas_->era_at(second_of(survey_.front())).reach(0, Reach::usual).end - slots_per_second;
+  wait_slots_ = timeline_->era_at(second_of(survey_.front())).reach(0, Reach::usual).end - slots_per_second;
   overdue_before_ = first_short_of(wait_slots_, survey_.front());
   live_from_ = std::min(overdue_before_ - live_margin_seconds, first_awaited());
   if (first_unseen < live_from_) {
@@ -110,13 +110,13 @@ void Agenda::note_contents(Contents contents, bool is_whole) {
     const config::Lane lane = next->first;
     RangeSet slots;
     for (; next != contents.traffic.end() && next->first == lane; ++next) slots.add(next->second);
-    note_busy(lane, atlas_->readers(slots, Reach::quiet));
+    note_busy(lane, timeline_->readers(slots, Reach::quiet));
   }
   wake_odd_lanes();
 }
 
 void Agenda::note_busy(config::Lane lane, const RangeSet& seconds) {
-  const std::optional<uint32_t> index = seconds.empty() ? std::nullopt : atlas_->index_of(shard_, lane);
+  const std::optional<uint32_t> index = seconds.empty() ? std::nullopt : timeline_->index_of(shard_, lane);
   if (index) states_[*index] ? void(states_[*index]->busy |= seconds) : try_waking(*index, seconds);
 }
 
@@ -244,7 +244,7 @@ RangeSet Agenda::ripe_among(size_t index, RangeSet seconds) const {
 /// An operator who replays a capture into lost time wants its rows, so only what was surely sent is barred from that.
 /// Probes that report the present will be given no such files.
 Agenda::Barred Agenda::barred_seconds(size_t index, const RangeSet& unfinished) const {
-  const BelowFloors below = atlas_->below_floors(lanes()[index].lane);
+  const BelowFloors below = timeline_->below_floors(lanes()[index].lane);
   const RangeSet left = below.all & unfinished;
   if (left.empty()) return {};
   const RangeSet replayed = survey_.outline(index, 0).replayed | survey_.outline(index, 1).replayed;
@@ -404,7 +404,7 @@ Second Agenda::lag() const {
 }
 
 SlotRange Agenda::old_slots() const {
-  return {earliest_slot, atlas_->era_at(live_from_).reach(live_from_, Reach::quiet).begin};
+  return {earliest_slot, timeline_->era_at(live_from_).reach(live_from_, Reach::quiet).begin};
 }
 
 bool Agenda::must_skim(Nanos now) const { return skim_by_ && now >= std::max(*skim_by_, skims_rest_until_); }
@@ -414,7 +414,7 @@ std::optional<Docket> Agenda::with_skims(std::optional<Docket> docket) {
   skim_owed_from_ = latest_slot;
   std::vector<Skim> skims = quiet_.skims({old_slots().end, latest_slot});
   if (skims.empty()) return docket;
-  if (!docket) docket = Docket{atlas_->era_at(overdue_before_), {}};
+  if (!docket) docket = Docket{timeline_->era_at(overdue_before_), {}};
   docket->skims = std::move(skims);
   return docket;
 }
@@ -439,7 +439,7 @@ Slot Agenda::oldest_live_slot() const {
     if (!coming.empty()) oldest = coming.hull().begin;
   }
   // Seconds that wait take memory. What few verdicts read makes room for them, if there is time to read it again.
-  const Era& era = atlas_->era_at(oldest);
+  const Era& era = timeline_->era_at(oldest);
   return has_waiting && !climate_.thrifty ? era.likely_reach(oldest).begin - loose_clock_slots
                                           : era.reach(oldest, Reach::usual).begin;
 }
@@ -531,7 +531,7 @@ std::optional<Docket> Agenda::docket(const SecondsByLane& seconds, const store::
   RangeSet any;
   for (const auto& [index, asked] : seconds) any |= asked;
   if (any.empty()) return std::nullopt;
-  Docket docket{atlas_->era_at(any.hull().begin), {}};
+  Docket docket{timeline_->era_at(any.hull().begin), {}};
   for (const SlotRange range : any& docket.era.seconds) {
     for (Second second = range.begin; second < range.end && docket.questions.size() < most_questions; ++second) {
       for (const auto& [index, asked] : seconds) {

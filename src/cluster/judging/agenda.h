@@ -35,11 +35,11 @@ class Agenda {
   using SecondsByLane = boost::container::flat_map<uint32_t, RangeSet>;  ///< By lane index.
   using FinalPtr = std::shared_ptr<const store::FinalRanges>;
 
-  Agenda(AtlasPtr atlas, Shard shard, SurveyMemo& memo);
+  Agenda(NetworkTimelinePtr timeline, Shard shard, SurveyMemo& memo);
   Agenda(Agenda&&) = delete;  // Its parts refer to each other.
 
-  [[nodiscard]] const Atlas& atlas() const { return *atlas_; }
-  [[nodiscard]] const std::vector<LaneLife>& lanes() const { return atlas_->lanes(shard_); }
+  [[nodiscard]] const NetworkTimeline& timeline() const { return *timeline_; }
+  [[nodiscard]] const std::vector<LaneLife>& lanes() const { return timeline_->lanes(shard_); }
   /// Seconds from here on are live: their input stays in memory, and they go first.
   [[nodiscard]] Second live_from() const { return live_from_; }
   [[nodiscard]] Second overdue_before() const { return overdue_before_; }
@@ -235,7 +235,7 @@ class Agenda {
   [[nodiscard]] std::optional<Docket> take(RangeSet LaneState::*queue, RangeSet& any, SlotRange seconds,
                                            const store::FinalRanges& final);
 
-  AtlasPtr atlas_;
+  NetworkTimelinePtr timeline_;
   Shard shard_;
   Survey survey_;
   QuietSites quiet_;

@@ -47,7 +47,7 @@ RangeSet Agenda::unskimmed(size_t index) const {
 }
 
 std::vector<uint32_t> Agenda::awake_or_at(const std::function<bool(SitePlace)>& is_wanted) const {
-  const std::span<const ShardSite> sites = atlas_->sites_in(shard_);
+  const std::span<const ShardSite> sites = timeline_->sites_in(shard_);
   boost::dynamic_bitset<> chosen(states_.size());
   for (const uint32_t index : awake_) chosen.set(index);
   for (SitePlace place = 0; place < sites.size(); ++place) {
@@ -141,7 +141,7 @@ bool Agenda::is_asked_for(size_t lane_index, SlotRange seconds) const {
 bool Agenda::has_ripe_seconds() const {
   if (std::ranges::any_of(states(), [](const LaneState& lane) { return !lane.ripe.empty(); })) return true;
   const auto has_some = [this](uint32_t index) { return !ripe_among(index, open(index)).empty(); };
-  const std::span<const ShardSite> sites = atlas_->sites_in(shard_);
+  const std::span<const ShardSite> sites = timeline_->sites_in(shard_);
   for (SitePlace place = 0; place < sites.size(); ++place) {
     if (!(quiet_.lacking(place) & survey_.at(place).outline->complete).empty() &&
         std::ranges::any_of(sites[place].lanes, has_some))
@@ -163,7 +163,7 @@ RangeSet Agenda::outdated(size_t lane_index) const {
   const LaneState& lane = *states_[lane_index];
   RangeSet added;
   for (const Survey::Site& site : survey_.sites(lane_index)) added |= site.added;
-  return lane.stale | lane.due | lane.backlog | lane.in_hand | (lane.open & atlas_->readers(added, Reach::usual));
+  return lane.stale | lane.due | lane.backlog | lane.in_hand | (lane.open & timeline_->readers(added, Reach::usual));
 }
 
 RangeSet Agenda::outdated_and_overdue(size_t lane_index, SlotRange seconds) const {
@@ -197,7 +197,7 @@ RangeSet Agenda::unheard(size_t lane_index, int direction, match::Segment segmen
   for (const Survey::Site& site : survey_.sites(lane_index)) {
     const RangeSet late = unheard_at(*site.outline);
     if (late.empty()) continue;
-    for (const Era& era : atlas_->eras()) {
+    for (const Era& era : timeline_->eras()) {
       if (!late.overlaps(era.seconds)) continue;
       const bool begins_there =
           segment == match::Segment::ingress
@@ -221,7 +221,7 @@ RangeSet Agenda::unwatched(size_t lane_index, int direction, match::Segment segm
 }
 
 bool Agenda::may_have_lost_input(size_t lane_index, SlotRange seconds) const {
-  const RangeSet slots = atlas_->reach(open(lane_index) & seconds, Reach::widest);
+  const RangeSet slots = timeline_->reach(open(lane_index) & seconds, Reach::widest);
   const auto has_lost = [&](const auto& probe) {
     return (slots - probe.second.covered).overlaps({earliest_slot, probe.second.claimed_through});
   };
@@ -231,7 +231,7 @@ bool Agenda::may_have_lost_input(size_t lane_index, SlotRange seconds) const {
 }
 
 std::vector<std::string> Agenda::lacking(size_t lane_index, Second second) const {
-  const Era& era = atlas_->era_at(second);
+  const Era& era = timeline_->era_at(second);
   std::vector<std::string> names;
   const config::Lane lane = lanes()[lane_index].lane;
   const std::vector<config::SiteId> route = match::sites_of(*era.network, lane);
@@ -259,7 +259,7 @@ bool Agenda::is_wan_overdue(size_t lane_index, Second overdue_before) const {
     return seconds.overlaps(era.seconds) && config::has_legs(*era.network, lane) &&
            (seconds - final_in(match::Segment::leg)).overlaps(era.seconds);
   };
-  return !(seconds - final_in(match::Segment::wan)).empty() || std::ranges::any_of(atlas_->eras(), lacks_legs);
+  return !(seconds - final_in(match::Segment::wan)).empty() || std::ranges::any_of(timeline_->eras(), lacks_legs);
 }
 
 }  // namespace sojourn::cluster

@@ -5,10 +5,10 @@
 
 namespace sojourn::cluster {
 
-void Contents::note(const Atlas& atlas, config::SiteId site, uint32_t position, const store::Part& part) {
+void Contents::note(const NetworkTimeline& timeline, config::SiteId site, uint32_t position, const store::Part& part) {
   const Slot slot = part.header->slot;
-  const Era& era = atlas.era_at(second_of(slot));
-  const std::shared_ptr<const batch::Header> header = with_followed_file(part.header, atlas, era.version);
+  const Era& era = timeline.era_at(second_of(slot));
+  const std::shared_ptr<const batch::Header> header = with_followed_file(part.header, timeline, era.version);
   const config::Probe* probe = era.network->probe(header->probe);
   const bool is_plain = match::is_plain(*header) && (probe == nullptr || probe->site == header->site) &&
                         (header->network_version == 0 || header->network_version == era.version);

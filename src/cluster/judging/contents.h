@@ -26,7 +26,7 @@ struct Contents {
     bool have_a_loose_clock = false;
   };
 
-  void note(const Atlas& atlas, config::SiteId site, uint32_t position, const store::Part& part);
+  void note(const NetworkTimeline& timeline, config::SiteId site, uint32_t position, const store::Part& part);
 
   std::vector<Batches> batches;
   /// Each lane that had a slice, or packets that one end saw passing to the other.

@@ -15,12 +15,13 @@ constexpr Nanos idle_closing_time = 500ms;
 
 }  // namespace
 
-Dispatcher::Dispatcher(WorkerContext context, const Peers& peers, Agreement& agreement, Chains& chains, Ledger& ledger)
+Dispatcher::Dispatcher(WorkerContext context, const Peers& peers, Agreement& agreement, Chains& chains,
+                       ProbeRuns& probe_runs)
     : context_(std::move(context)),
       peers_(peers),
       review_(context_.loop, least_review_spacing,
               [this] {
-                const auto sites = std::ssize(context_.agreement.atlas()->sites());
+                const auto sites = std::ssize(context_.agreement.timeline()->sites());
                 review_.set_spacing(std::max(least_review_spacing, review_spacing_per_site * sites));
                 for (Worker& worker : workers_) worker.review();
                 hand_out_work();
@@ -30,7 +31,8 @@ Dispatcher::Dispatcher(WorkerContext context, const Peers& peers, Agreement& agr
   context_.heads_known_from = second_of(slot_at(context_.loop.wall_now()));
   context_.scheduler.make_room = std::bind_front(&Dispatcher::drop_joins, this);
   context_.on_room = [this] { carry_on_.request(); };
-  for (Signal* signal : {&context_.intake.on_input, &ledger.on_change}) signal->listen([this] { review_.request(); });
+  for (Signal* signal : {&context_.intake.on_input, &probe_runs.on_change})
+    signal->listen([this] { review_.request(); });
   for (Signal* signal : {&chains.on_advance, &agreement.on_reach, &context_.outboxes.on_change})
     signal->listen(context_.on_room);
 }
@@ -38,7 +40,7 @@ Dispatcher::Dispatcher(WorkerContext context, const Peers& peers, Agreement& agr
 void Dispatcher::connect(const Outlets& outlets) {
   context_.notices =
       std::make_shared<NoticeDesk>(Reviewer::Parts{context_.loop, outlets.registry, context_.agreement, peers_,
-                                                   context_.intake, context_.coverage, outlets.roll},
+                                                   context_.intake, context_.coverage, outlets.liveness},
                                    outlets.tell);
 }
 

@@ -9,12 +9,12 @@ namespace sojourn::cluster {
 
 class Dispatcher {
  public:
-  Dispatcher(WorkerContext context, const Peers& peers, Agreement& agreement, Chains& chains, Ledger& ledger);
+  Dispatcher(WorkerContext context, const Peers& peers, Agreement& agreement, Chains& chains, ProbeRuns& probe_runs);
 
   /// Where the notices that its judges find go.
   struct Outlets {
     Registry& registry;
-    const Roll& roll;
+    const ProbeLiveness& liveness;
     NoticeDesk::Tell tell;
   };
   /// Call once, before the loop next runs.

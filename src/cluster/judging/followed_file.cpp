@@ -11,28 +11,29 @@ namespace sojourn::cluster {
 namespace {
 
 /// A batch that was stored before version 6 has a number, and one short digest at most.
-std::optional<uint64_t> version_of_old(const batch::Header& header, const Atlas& atlas, uint64_t version) {
-  const KeptFile& own = *atlas.files().at(version);
+std::optional<uint64_t> version_of_old(const batch::Header& header, const NetworkTimeline& timeline, uint64_t version) {
+  const KeptFile& own = *timeline.files().at(version);
   const bool has_own_roster = header.roster == batch::short_roster(*own.network, header.site);
   if (header.network_version != 0) {
-    const bool was_lost = header.network_version > version && !atlas.files().contains(header.network_version);
+    const bool was_lost = header.network_version > version && !timeline.files().contains(header.network_version);
     return was_lost && !has_own_roster ? std::nullopt : std::optional(header.network_version);
   }
   // A probe from before batches named their version cannot have heard of a later one.
-  if (header.roster == 0) return atlas.last_unnamed_version() < version ? atlas.last_unnamed_version() : 0;
+  if (header.roster == 0) return timeline.last_unnamed_version() < version ? timeline.last_unnamed_version() : 0;
   if (has_own_roster || header.roster == batch::short_addresses(own.addresses)) return 0;
   return std::nullopt;
 }
 
-std::optional<uint64_t> version_of(const batch::Header& header, const Atlas& atlas, uint64_t version) {
-  const auto& files = atlas.files();
+std::optional<uint64_t> version_of(const batch::Header& header, const NetworkTimeline& timeline, uint64_t version) {
+  const auto& files = timeline.files();
   if (!files.contains(version)) return std::nullopt;
-  if (header.addresses == 0) return version_of_old(header, atlas, version);
+  if (header.addresses == 0) return version_of_old(header, timeline, version);
   // A probe's own file need not list the site's other probes.
   if (header.network_version == 0)
     return header.addresses == files.at(version)->addresses ? std::optional<uint64_t>(0) : std::nullopt;
   // The probe may not have missed that version, but followed the one of its time, with other hand-offs or carriers.
-  if (atlas.is_dated_back(version, second_of(header.slot)) && header.roster != files.at(version)->roster(header.site))
+  if (timeline.is_dated_back(version, second_of(header.slot)) &&
+      header.roster != files.at(version)->roster(header.site))
     return std::nullopt;
   const auto fits = [&](uint64_t kept) {
     const auto file = files.find(kept);
@@ -49,9 +50,9 @@ std::optional<uint64_t> version_of(const batch::Header& header, const Atlas& atl
 
 }  // namespace
 
-std::shared_ptr<const batch::Header> with_followed_file(std::shared_ptr<const batch::Header> header, const Atlas& atlas,
-                                                        uint64_t version) {
-  const std::optional<uint64_t> followed = version_of(*header, atlas, version);
+std::shared_ptr<const batch::Header> with_followed_file(std::shared_ptr<const batch::Header> header,
+                                                        const NetworkTimeline& timeline, uint64_t version) {
+  const std::optional<uint64_t> followed = version_of(*header, timeline, version);
   if (followed == header->network_version) return header;
   auto judged = std::make_shared<batch::Header>(*header);
   if (followed) {

@@ -90,7 +90,7 @@ void Judge::prepare(const Docket& docket) {
   const bool is_same_era = std::exchange(version_, docket.era.version) == docket.era.version;
   most_read_bytes_ = docket.most_read_bytes;
   era_slots_ = {first_slot_of(docket.era.seconds.begin), first_slot_of(docket.era.seconds.end)};
-  if (!docket.input.empty()) atlas_ = docket.input.begin()->second->atlas;
+  if (!docket.input.empty()) timeline_ = docket.input.begin()->second->timeline;
   if (!is_same_era || network_ != docket.era.network)
     return start_afresh(docket, std::bind_front(&Judge::reread, this));
   matcher_->consult(docket.reviews, docket.open_review);
@@ -140,7 +140,7 @@ void Judge::read(const std::pair<config::ProbeId, Usable>& probe, const RangeSet
 
 void Judge::add(const store::Part& part) {
   const std::shared_ptr<const batch::Header> header =
-      atlas_ ? with_followed_file(part.header, *atlas_, version_) : part.header;
+      timeline_ ? with_followed_file(part.header, *timeline_, version_) : part.header;
   note_version(*header);
   if (header->out_of_touch) out_of_touch_[header->probe].add(header->slot);
   matcher_->add(header, part.slices);
@@ -149,9 +149,9 @@ void Judge::add(const store::Part& part) {
 
 void Judge::skim(const Docket& docket, Slot kept_from, Findings& findings) {
   for (const Skim& skim : docket.skims) {
-    if (atlas_ != skim.input->atlas) atlas_ = skim.input->atlas;
+    if (timeline_ != skim.input->timeline) timeline_ = skim.input->timeline;
     read(skim.input->probes[skim.position], skim.slots, findings, [&](const store::Part& part) {
-      findings.contents.note(*atlas_, skim.site, skim.position, part);
+      findings.contents.note(*timeline_, skim.site, skim.position, part);
       const batch::Header& header = *part.header;
       if ((skim.has_lanes_to_judge || !part.slices.empty()) && header.slot >= kept_from &&
           !loaded_[header.probe].contains(header.slot))
@@ -227,7 +227,7 @@ bool Judge::feed(const Docket& docket, config::Lane lane, auto slots_of, Finding
       const RangeSet slots = RangeSet(slots_of(probe)) - loaded_[probe];
       if (slots.empty() || std::ranges::count(network_->site(site)->probes, probe) == 0) continue;
       read(probes[position], slots, findings, [&](const store::Part& part) {
-        if (docket.scouts) findings.contents.note(*atlas_, site, position, part);
+        if (docket.scouts) findings.contents.note(*timeline_, site, position, part);
         add(part);
         fed = true;
       });
@@ -244,7 +244,7 @@ void Judge::note_version(const batch::Header& header) {
       version < version_ ? SlotRange{era_slots_.begin, latest_slot} : SlotRange{earliest_slot, era_slots_.end};
   if (version == 0 || version == version_ || !wrong_in.contains(header.slot) || !superseded_.insert(version).second)
     return;
-  if (const config::NetworkPtr followed = atlas_->network(version))
+  if (const config::NetworkPtr followed = timeline_->network(version))
     return matcher_->supersede(version, wrong_in, readdressed_sites(*followed, *network_));
   // One that is forgotten may have had any addresses. A newer one was lost in a restore, and was right at the time.
   if (version < version_) matcher_->supersede(version, wrong_in, readdressed_sites({}, *network_));
@@ -324,7 +324,7 @@ Finding Judge::answer(const Docket& docket, const Question& question, Findings& 
                   {},
                   reads_wide,
                   std::move(judgement.clock_blame)};
-  const match::SegmentSet lost = atlas_ ? atlas_->lost_segments(question.lane, question.second) : 0;
+  const match::SegmentSet lost = timeline_ ? timeline_->lost_segments(question.lane, question.second) : 0;
   for (int direction = 0; direction < 2; ++direction) {
     match::Verdict& verdict = judgement.verdicts[direction];
     for (match::SegmentVerdict& segment : verdict.segments) {

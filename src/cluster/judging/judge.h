@@ -92,7 +92,7 @@ class Judge {
   uint64_t version_ = 0;  // Of that file.
   SlotRange era_slots_;
   std::set<uint64_t> superseded_;  // The earlier versions that the matcher has been told of.
-  AtlasPtr atlas_;
+  NetworkTimelinePtr timeline_;
   std::optional<match::Matcher> matcher_;
   std::map<store::BatchId, store::Part> reread_;  // For the question in hand, which asks for both directions.
   bool misled_ = false;                           // The matcher has asked again for a slice that is damaged or gone.

@@ -17,7 +17,7 @@ class JudgeTest : public testing::Test {
     for (const batch::Batch& batch : lab.batches())
       or_throw(store->append(std::array{store::pack_parcel(batch, all_shards)}));
     const std::array revisions{config::Revision{1, second_of(earliest_slot), lab.network->text}};
-    docket.era = or_throw(Atlas::draw(revisions, nullptr))->eras().back();
+    docket.era = or_throw(NetworkTimeline::draw(revisions, nullptr))->eras().back();
     for (const config::Probe& probe : lab.network->probes)
       docket.input[probe.site] =
           std::make_shared<SiteInput>(SiteInput{{{probe.id, {.runs = {{0, match::lab::slots}}}}}});
@@ -68,7 +68,7 @@ TEST_F(JudgeTest, EncodingAtOnceGivesTheBlockThatTheVerdictsWould) {
   const std::array settlements{Settlement{first.question, first.settled, false, 1, encoded.settled_rows}};
   const std::array revisions{config::Revision{1, second_of(earliest_slot), lab.network->text}};
   const Proposal proposal =
-      build_block(*or_throw(Atlas::draw(revisions, nullptr)), store::shard_of(lane), {}, settlements, {});
+      build_block(*or_throw(NetworkTimeline::draw(revisions, nullptr)), store::shard_of(lane), {}, settlements, {});
   EXPECT_EQ(proposal.block.body, SharedBytes(results::encode_body(std::span(&verdict, 1))));
 }
 

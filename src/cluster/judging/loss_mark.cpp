@@ -28,7 +28,7 @@ void LossMark::review(const Condition& own) {
   const Nanos now = loop_.steady_now();
   if (!level) level_since_ = now;
   if (now - level_since_ < level_margin) return;
-  const Slot reach = agreement_.atlas()->eras().back().reach(0, Reach::usual).end;
+  const Slot reach = agreement_.timeline()->eras().back().reach(0, Reach::usual).end;
   const auto level_at = [&](Slot slot) { return second_of(slot - level_margin / slot_length - reach); };
   const Slot slot = slot_at(peers_.wall_now());
   // A fast clock must not vouch for input that has yet to come.

@@ -15,10 +15,10 @@ void for_each_place(const boost::dynamic_bitset<>& places, const auto& visit) {
 
 }  // namespace
 
-QuietSites::QuietSites(const Atlas& atlas, Shard shard, const Survey& survey)
-    : atlas_(atlas),
-      layout_(atlas.sites_in(shard)),
-      ends_(atlas.ends(shard)),
+QuietSites::QuietSites(const NetworkTimeline& timeline, Shard shard, const Survey& survey)
+    : timeline_(timeline),
+      layout_(timeline.sites_in(shard)),
+      ends_(timeline.ends(shard)),
       survey_(survey),
       sites_(layout_.size()),
       to_skim_(layout_.size()),
@@ -77,7 +77,7 @@ void QuietSites::review_site(SitePlace place, bool sweeping) {
   for (const RangeSet& absent : outline.absent) {
     if (!absent.empty()) site.odd |= absent & known_hours_;
   }
-  site.odd |= atlas_.maybe_below_floors(layout_[place].id);
+  site.odd |= timeline_.maybe_below_floors(layout_[place].id);
   site.odd &= unfinished;
   const RangeSet reported = outline.reported & unfinished & near_hours_;
   site.calm = reported & outline.near;
@@ -99,7 +99,7 @@ void QuietSites::review_site(SitePlace place, bool sweeping) {
   site.late = survey_.has_stopped(place, moment_.now - patience()) ? late_seconds(place, unfinished) : RangeSet();
   if (!site.hubs.empty()) {
     for (const auto& [probe, usable] : outline.input->probes) {
-      for (const batch::Gap& gap : usable.gaps) site.blind |= atlas_.readers(gap.slots, Reach::quiet) & site.open;
+      for (const batch::Gap& gap : usable.gaps) site.blind |= timeline_.readers(gap.slots, Reach::quiet) & site.open;
     }
     site.blind &= unfinished;
     site.odd |= held_up_by_hubs(site);
@@ -129,7 +129,7 @@ void QuietSites::review_reading(SitePlace place) {
   for (size_t position = 0; position < site.read.size(); ++position)
     site.unread |= probes[position].second.batches - site.read[position];
   RangeSet quiet = site.calm;
-  if (!quiet.empty() && !site.unread.empty()) quiet -= atlas_.readers(site.unread, Reach::quiet);
+  if (!quiet.empty() && !site.unread.empty()) quiet -= timeline_.readers(site.unread, Reach::quiet);
   if (quiet != site.quiet || !site.spokes.empty()) {
     site.quiet = std::move(quiet);
     gains_beyond_ = nullptr;
@@ -155,7 +155,7 @@ void QuietSites::tidy(SitePlace place) {
   RangeSet unfinished = unfinished_at(place);
   site.troubled &= unfinished;
   for (const SitePlace spoke : site.spokes) unfinished |= unfinished_at(spoke);
-  const RangeSet wanted = atlas_.reach(unfinished, Reach::quiet);
+  const RangeSet wanted = timeline_.reach(unfinished, Reach::quiet);
   site.read.resize(probes.size());
   for (size_t position = 0; position < probes.size(); ++position)
     site.read[position] = probes[position].second.batches - (wanted - site.read[position]);
@@ -186,9 +186,9 @@ void QuietSites::note(std::span<const Contents::Batches> all) {
     site.read[batches.position].add(batches.slots);
     batches.have_a_loose_clock ? void(site.loose.insert(batches.position)) : void(site.loose.erase(batches.position));
     if (layout_[place].lanes.empty()) continue;
-    if (!batches.are_plain) site.troubled |= atlas_.readers(batches.slots, Reach::quiet);
+    if (!batches.are_plain) site.troubled |= timeline_.readers(batches.slots, Reach::quiet);
     if ((!batches.would_see_departures || batches.have_a_loose_clock) && !site.hubs.empty())
-      site.blind |= atlas_.readers(batches.slots, Reach::quiet);
+      site.blind |= timeline_.readers(batches.slots, Reach::quiet);
     // When the settings change, all sites follow at the same second.
     const bool was_like_most = site.fingerprint && site.fingerprint == commonest_fingerprint();
     if (const auto before = std::exchange(site.fingerprint, batches.fingerprint); before != batches.fingerprint) {
@@ -296,7 +296,7 @@ RangeSet QuietSites::gainable(SitePlace place) const {
     const Outline& outline = *survey_.at(hub).outline;
     if (const RangeSet waiting = awaiting(sites_[place], hub); !waiting.empty())
       seconds -= waiting - outline.reported - outline.unlisted;
-    if (!seconds.empty() && !sites_[hub].unread.empty()) seconds -= atlas_.readers(sites_[hub].unread, Reach::quiet);
+    if (!seconds.empty() && !sites_[hub].unread.empty()) seconds -= timeline_.readers(sites_[hub].unread, Reach::quiet);
   }
   return seconds;
 }

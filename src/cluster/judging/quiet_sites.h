@@ -51,7 +51,7 @@ class QuietSites {
   };
 
   /// `survey` must outlive it.
-  QuietSites(const Atlas& atlas, Shard shard, const Survey& survey);
+  QuietSites(const NetworkTimeline& timeline, Shard shard, const Survey& survey);
 
   /// Looks at the sites that have news, or at all.
   void review(Moment moment, bool sweeping);
@@ -104,7 +104,7 @@ class QuietSites {
   [[nodiscard]] uint64_t commonest_fingerprint() const;
   void mark(SitePlace place);
 
-  const Atlas& atlas_;
+  const NetworkTimeline& timeline_;
   std::span<const ShardSite> layout_;
   std::span<const LaneEnds> ends_;
   const Survey& survey_;

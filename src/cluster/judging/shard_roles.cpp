@@ -24,15 +24,15 @@ constexpr Nanos etcd_patience = 1500ms;
 
 }  // namespace
 
-ShardRoles::ShardRoles(const WorkerContext& context, Agreement& agreement, Peers& peers, Chains& chains, Ledger& ledger,
-                       const Puller& puller)
+ShardRoles::ShardRoles(const WorkerContext& context, Agreement& agreement, Peers& peers, Chains& chains,
+                       ProbeRuns& probe_runs, const Puller& puller)
     : loop_(context.loop),
       scheduler_(context.scheduler),
       agreement_(agreement),
       peers_(peers),
       chains_(chains),
       disk_trust_(loop_, scheduler_, agreement, peers, context.intake, chains, puller),
-      dispatcher_(context, peers, agreement, chains, ledger),
+      dispatcher_(context, peers, agreement, chains, probe_runs),
       loss_mark_(loop_, agreement, peers, context.intake),
       review_(loop_, 5ms, [this] { review(); }) {
   watches_.fill({.fit_at = loop_.steady_now()});

@@ -10,7 +10,7 @@ namespace sojourn::cluster {
 
 class ShardRoles {
  public:
-  ShardRoles(const WorkerContext& context, Agreement& agreement, Peers& peers, Chains& chains, Ledger& ledger,
+  ShardRoles(const WorkerContext& context, Agreement& agreement, Peers& peers, Chains& chains, ProbeRuns& probe_runs,
              const Puller& puller);
 
   [[nodiscard]] Worker& worker(Shard shard) { return dispatcher_.worker(shard); }

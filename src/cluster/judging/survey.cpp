@@ -27,11 +27,11 @@ RangeSet seconds_with(const RangeSet& slots) {
   return seconds;
 }
 
-Outline::Outline(const Atlas& atlas, config::SiteId site, SiteInputPtr its_input, RangeSet new_slots)
+Outline::Outline(const NetworkTimeline& timeline, config::SiteId site, SiteInputPtr its_input, RangeSet new_slots)
     : input(std::move(its_input)),
       added(std::move(new_slots)),
-      changed(atlas.readers(added, Reach::usual)),
-      changed_widely(atlas.readers(added, Reach::widest)),
+      changed(timeline.readers(added, Reach::usual)),
+      changed_widely(timeline.readers(added, Reach::widest)),
       filled(seconds_with(added)) {
   RangeSet known;
   RangeSet replayed_slots;
@@ -41,13 +41,13 @@ Outline::Outline(const Atlas& atlas, config::SiteId site, SiteInputPtr its_input
     replayed_slots |= usable.replayed;
     if (usable.batches.range_count() > 1) holes |= RangeSet(usable.batches.hull()) - usable.covered;
   }
-  near = atlas.readers(known, Reach::usual);
-  replayed = atlas.readers(replayed_slots, Reach::widest);
+  near = timeline.readers(known, Reach::usual);
+  replayed = timeline.readers(replayed_slots, Reach::widest);
   // Seconds after the last batch have no rows. They are left idle, since streams that have all ended may be back.
   const bool may_resume = std::ranges::any_of(input->probes, [](const auto& probe) { return probe.second.may_resume; });
   may_resume_from = may_resume && !known.empty() ? second_of(end_of(known) - 1) + 1 : latest_slot;
   near -= SlotRange{may_resume_from, latest_slot};
-  for (const Era& era : atlas.eras()) {
+  for (const Era& era : timeline.eras()) {
     const config::Site* then = era.network->site(site);
     if (then == nullptr) {
       unlisted |= era.seconds;
@@ -63,10 +63,10 @@ Outline::Outline(const Atlas& atlas, config::SiteId site, SiteInputPtr its_input
     if (!holes.empty())
       holed |= RangeSet(era.seconds) - era.seconds_within(RangeSet(all_time) - holes, era.likely_reach(0));
   }
-  find_silences(atlas, site);
+  find_silences(timeline, site);
 }
 
-void Outline::find_silences(const Atlas& atlas, config::SiteId site) {
+void Outline::find_silences(const NetworkTimeline& timeline, config::SiteId site) {
   for (const auto& [id, usable] : input->probes) {
     if (usable.may_resume && !usable.covered.empty())
       unaccounted_from = std::min(unaccounted_from, second_of(usable.covered.hull().end));
@@ -74,7 +74,7 @@ void Outline::find_silences(const Atlas& atlas, config::SiteId site) {
     for (const batch::Gap& gap : usable.gaps) gaps.add(gap.slots);
     const RangeSet off = seconds_with(gaps & usable.term);
     const RangeSet silent = seconds_with(RangeSet(usable.term) - usable.covered);
-    for (const Era& era : atlas.eras()) {
+    for (const Era& era : timeline.eras()) {
       if (!off.overlaps(era.seconds) && !silent.overlaps(era.seconds)) continue;
       const config::Probe* probe = era.network->probe(id);
       if (probe == nullptr || probe->site != site) continue;
@@ -101,15 +101,15 @@ void SurveyMemo::Site::compare(const SiteInputPtr& earlier, const SiteInputPtr& 
   }
 }
 
-Survey::Survey(const Atlas& atlas, Shard shard, SurveyMemo& memo)
-    : atlas_(atlas), shard_(shard), memo_(memo), layout_(atlas.sites_in(shard)), ends_(atlas.ends(shard)) {
+Survey::Survey(const NetworkTimeline& timeline, Shard shard, SurveyMemo& memo)
+    : timeline_(timeline), shard_(shard), memo_(memo), layout_(timeline.sites_in(shard)), ends_(timeline.ends(shard)) {
   sites_.reserve(layout_.size());
   for (const ShardSite& site : layout_) sites_.push_back({.id = site.id});
 }
 
 void Survey::update(const Coverage& coverage, Nanos wall_now, bool reader_waits) {
   const Coverage::Vantage vantage = coverage.vantage(shard_);
-  memo_.sites.resize(atlas_.sites().size());
+  memo_.sites.resize(timeline_.sites().size());
   for (SitePlace place = 0; place < sites_.size(); ++place) {
     Site& site = sites_[place];
     site.has_news = site.has_other_seconds = false;
@@ -160,7 +160,7 @@ void Survey::take_in(Site& site, const SiteInputPtr& input, SurveyMemo::Site& me
 
 void Survey::make_news(Site& site, SurveyMemo::Site& memo) const {
   if (!memo.outline || memo.outline->input != site.input || memo.outline->added != site.added)
-    memo.outline = std::make_shared<const Outline>(atlas_, site.id, site.input, site.added);
+    memo.outline = std::make_shared<const Outline>(timeline_, site.id, site.input, site.added);
   const auto seconds_of = [](const Outline& one) { return std::tie(one.near, one.reported, one.absent); };
   site.has_other_seconds = !site.outline || seconds_of(*site.outline) != seconds_of(*memo.outline);
   site.outline = memo.outline;

@@ -10,7 +10,7 @@ namespace sojourn::cluster {
 
 /// What follows from a site's input.
 struct Outline {
-  Outline(const Atlas& atlas, config::SiteId site, SiteInputPtr its_input, RangeSet new_slots);
+  Outline(const NetworkTimeline& timeline, config::SiteId site, SiteInputPtr its_input, RangeSet new_slots);
 
   SiteInputPtr input;
   RangeSet near;             ///< Seconds with a batch in their usual reach.
@@ -35,7 +35,7 @@ struct Outline {
   RangeSet filled;  ///< Seconds with new input of their own.
 
  private:
-  void find_silences(const Atlas& atlas, config::SiteId site);
+  void find_silences(const NetworkTimeline& timeline, config::SiteId site);
 };
 
 /// What was last worked out for each site. Most of a collector's shards have the same input, and take the same steps.
@@ -77,7 +77,7 @@ class Survey {
   };
   using Route = boost::container::small_vector<std::reference_wrapper<const Site>, 4>;
 
-  Survey(const Atlas& atlas, Shard shard, SurveyMemo& memo);
+  Survey(const NetworkTimeline& timeline, Shard shard, SurveyMemo& memo);
 
   /// If `reader_waits`, old input is news at once: a reader who has seen it acknowledged expects its seconds.
   void update(const Coverage& coverage, Nanos wall_now, bool reader_waits);
@@ -102,7 +102,7 @@ class Survey {
   void make_news(Site& site, SurveyMemo::Site& memo) const;
   [[nodiscard]] Slot progress_of(const Site& site, Nanos now) const;
 
-  const Atlas& atlas_;
+  const NetworkTimeline& timeline_;
   Shard shard_;
   SurveyMemo& memo_;
   std::span<const ShardSite> layout_;

@@ -65,8 +65,8 @@ void Worker::set_acting(bool acting) {
 
 void Worker::start_afresh() {
   first_valid_job_ = ++jobs_;
-  agenda_.emplace(context_.agreement.atlas(), shard_, context_.survey_memo);
-  const Outbox::Judging judging{context_.agreement.atlas(), std::bind_front(&Agenda::rowless, &*agenda_),
+  agenda_.emplace(context_.agreement.timeline(), shard_, context_.survey_memo);
+  const Outbox::Judging judging{context_.agreement.timeline(), std::bind_front(&Agenda::rowless, &*agenda_),
                                 std::bind_front(&Agenda::has_idle_seconds, &*agenda_),
                                 std::bind_front(&Agenda::has_quiet_seconds, &*agenda_),
                                 std::bind_front(&Agenda::live_from, &*agenda_)};
@@ -85,7 +85,7 @@ std::shared_ptr<Judge> Worker::new_judge() const {
 }
 
 void Worker::survey(bool reader_waits) {
-  if (!agenda_ || &agenda_->atlas() != context_.agreement.atlas().get()) start_afresh();
+  if (!agenda_ || &agenda_->timeline() != context_.agreement.timeline().get()) start_afresh();
   agenda_->review(context_.coverage, tip().final,
                   {context_.loop.steady_now(), context_.wall_now(), committing(), context_.scheduler.is_thrifty(),
                    context_.roll_ups, reader_waits, context_.store.is_filling()});
@@ -353,7 +353,7 @@ void Worker::run(Bench& bench, Docket taken, std::function<Findings(Judge&, cons
   context_.loop.compute(
       Pool::compute,
       [judge = bench.judge, bin = context_.bin, docket, hear = std::move(hear), level = context_.agreement.level(),
-       newest = context_.agreement.atlas()->newest()] {
+       newest = context_.agreement.timeline()->newest()] {
         bin->empty_out();
         Findings findings = hear(*judge, *docket);
         findings.bytes_held = judge->bytes();
@@ -486,8 +486,8 @@ void Worker::note_silences(size_t lane_index, const results::Query& query, SlotR
 RangeSet Worker::reviewed_seconds(config::Lane lane) const {
   const match::Reviews& reviews = *context_.notices->reviewer().reviews();
   RangeSet closed;
-  for (const config::SiteId site : agenda_->atlas().sites_of(lane)) {
-    for (const config::ProbeId probe : agenda_->atlas().sites().at(site)) {
+  for (const config::SiteId site : agenda_->timeline().sites_of(lane)) {
+    for (const config::ProbeId probe : agenda_->timeline().sites().at(site)) {
       if (reviews.contains(probe)) closed |= reviews.at(probe).closed;
     }
   }
@@ -557,9 +557,10 @@ void Worker::describe(Digest& digest) const {
   if (is_hung() && std::ranges::count(digest.problems, hangs) == 0) digest.problems.push_back(hangs);
   if (!acting_) return;
   digest.shards |= only(shard_);
-  const Atlas& atlas = agenda_->atlas();
+  const NetworkTimeline& timeline = agenda_->timeline();
   const Second now = whole_second(context_.wall_now());
-  const Second overdue_before = now - overdue_after_seconds - second_of(atlas.era_at(now).reach(0, Reach::usual).end);
+  const Second overdue_before =
+      now - overdue_after_seconds - second_of(timeline.era_at(now).reach(0, Reach::usual).end);
   for (const uint32_t index : agenda_->lanes_for_the_status(overdue_before)) {
     const config::Lane lane = agenda_->lanes()[index].lane;
     const RangeSet finished = final().seconds(lane) & SlotRange{earliest_slot, now};
@@ -569,7 +570,7 @@ void Worker::describe(Digest& digest) const {
     if (open.empty()) continue;
     const Second since = open.hull().begin;
     digest.oldest_unfinished = std::min(digest.oldest_unfinished.value_or(since), since);
-    const Second expected = second_of(atlas.era_at(since).reach(since, Reach::usual).end) + overdue_after_seconds;
+    const Second expected = second_of(timeline.era_at(since).reach(since, Reach::usual).end) + overdue_after_seconds;
     if (expected >= now) continue;
     if (digest.holdups.size() >= most_listed) {
       ++digest.unlisted_holdups;
@@ -583,7 +584,8 @@ void Worker::describe(Digest& digest) const {
                       : unreviewed_.holds(index, since)    ? "a review for leaky taps is open"
                                                            : "the backlog is being matched";
     if (!lacking.empty() && !agenda_->is_wan_overdue(index, overdue_before)) why = wan_is_spared;
-    digest.holdups.push_back({atlas.site_name(lane.low), atlas.site_name(lane.high), since, std::move(lacking), why});
+    digest.holdups.push_back(
+        {timeline.site_name(lane.low), timeline.site_name(lane.high), since, std::move(lacking), why});
   }
   for (const auto& [sentence, found_at] : contradictions_) {
     const std::string problem = "finds that " + sentence;
@@ -612,7 +614,7 @@ void Worker::describe(Digest& digest) const {
     if (blame.empty()) continue;
     const auto [low, high] = agenda_->lanes()[path.first].lane;
     digest.degraded.push_back(
-        {atlas.site_name(path.second == 0 ? low : high), atlas.site_name(path.second == 0 ? high : low), blame});
+        {timeline.site_name(path.second == 0 ? low : high), timeline.site_name(path.second == 0 ? high : low), blame});
   }
 }
 

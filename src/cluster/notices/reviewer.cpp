@@ -95,7 +95,7 @@ RangeSet seconds_in(const match::Review& review) {
 /// By the probe's own word. Collectors that had them may have deleted them since.
 SlotRange acknowledged_slots(const Reviewer::Parts& parts, config::ProbeId probe, const RangeSet& known) {
   constexpr Nanos status_travels = 1s;
-  const Roll::Heard* heard = parts.roll.heard(probe);
+  const ProbeLiveness::Heard* heard = parts.liveness.heard(probe);
   if (heard == nullptr || known.empty()) return {};
   const Slot sealed = slot_at(parts.peers.wall_now() - (parts.loop.steady_now() - heard->at) - status_travels);
   return {earliest_slot, heard->status.oldest_unacknowledged.value_or(std::min(known.hull().end, sealed))};
@@ -151,8 +151,8 @@ void Reviewer::note_backlogs() {
   next_lag_check_ = now + lag_check_period;
   const Slot oldest_live = slot_at(parts_.peers.wall_now() - longest_live_lag);
   const Second present = younger_than(0s).begin;
-  for (const config::Probe& probe : parts_.agreement.atlas()->newest()->probes) {
-    const Roll::Heard* heard = parts_.roll.heard(probe.id);
+  for (const config::Probe& probe : parts_.agreement.timeline()->newest()->probes) {
+    const ProbeLiveness::Heard* heard = parts_.liveness.heard(probe.id);
     if (heard == nullptr || now - heard->at > longest_live_lag ||
         heard->status.oldest_unacknowledged.value_or(latest_slot) < oldest_live)
       backlog_ends_[probe.id] = present + 1;
@@ -187,7 +187,7 @@ void Reviewer::note_scouts() {
 }
 
 bool Reviewer::has_one_stage(config::ProbeId probe) const {
-  const config::Network& network = *parts_.agreement.atlas()->newest();
+  const config::Network& network = *parts_.agreement.timeline()->newest();
   return network.probe(probe) != nullptr && config::has_one_stage(network, network.probe(probe)->site);
 }
 
@@ -215,14 +215,14 @@ RangeSet Reviewer::scouted_seconds() {
   RangeSet coming;
   RangeSet unheard;
   const Coverage::Vantage vantage = parts_.coverage.vantage(std::countr_zero(parts_.agreement.held()));
-  for (const auto& [site, probes] : parts_.agreement.atlas()->sites()) {
+  for (const auto& [site, probes] : parts_.agreement.timeline()->sites()) {
     for (const auto& [probe, usable] : parts_.coverage.site(vantage, site)->probes) {
       // A batch that has come need never be usable in this one shard, which may not read it.
       RangeSet unreported = slots - usable.covered - usable.known;
       if (!unreported.empty()) unreported -= acknowledged_slots(parts_, probe, usable.known);
-      if (unreported.empty() || usable.may_resume || parts_.agreement.atlas()->newest()->probe(probe) == nullptr)
+      if (unreported.empty() || usable.may_resume || parts_.agreement.timeline()->newest()->probe(probe) == nullptr)
         continue;
-      const bool is_heard = !parts_.roll.origins_in_touch(probe).empty();
+      const bool is_heard = !parts_.liveness.origins_in_touch(probe).empty();
       (is_heard ? coming : unheard) |= within_reach_of(unreported, young, is_held_back);
       const RangeSet unchecked = checked_by(unreported) & wanted;
       if (!unchecked.empty()) unchecked_[site] |= unchecked;
@@ -240,8 +240,8 @@ void Reviewer::log_passings() {
   next_logging_ = parts_.loop.steady_now() + logging_period;
   const Second present = second_of(slot_at(parts_.peers.wall_now()));
   passings_.forget_before(present - kept_seconds);
-  for (const config::Probe& probe : parts_.agreement.atlas()->newest()->probes) {
-    if (const Roll::Heard* heard = parts_.roll.heard(probe.id))
+  for (const config::Probe& probe : parts_.agreement.timeline()->newest()->probes) {
+    if (const ProbeLiveness::Heard* heard = parts_.liveness.heard(probe.id))
       passings_.note(probe.id, heard->status.passing, present);
   }
 }
@@ -308,7 +308,7 @@ bool Reviewer::has_expired(config::ProbeId probe, const match::Review& review) c
   const auto keeps_it = [&](const Era& era) {
     return era.seconds.end > kept.begin && era.network->probe(probe) != nullptr;
   };
-  return std::ranges::none_of(parts_.agreement.atlas()->eras(), keeps_it) && !wanted_.contains(probe) &&
+  return std::ranges::none_of(parts_.agreement.timeline()->eras(), keeps_it) && !wanted_.contains(probe) &&
          !unfiled_.contains(probe) && !(review.closed | seconds_in(review)).overlaps(kept);
 }
 
@@ -340,10 +340,10 @@ match::Review Reviewer::updated(config::ProbeId probe, match::Review review, con
     // Saved input that nobody has read may show a leak, so these seconds give no loss.
     review.add({batch::Notice::Kind::seems_to_miss}, closing & awaiting_scouts_ & wanted_for(review_patience));
     for (const auto& [site, seconds] : unchecked_) {
-      if (has_one_stage(probe) && site != parts_.agreement.atlas()->newest()->probe(probe)->site)
+      if (has_one_stage(probe) && site != parts_.agreement.timeline()->newest()->probe(probe)->site)
         review.add(match::unchecked_by(site), closing & seconds);
     }
-    review.close(closing, batch::vias_of(*parts_.agreement.atlas()->newest(), passings, probe));
+    review.close(closing, batch::vias_of(*parts_.agreement.timeline()->newest(), passings, probe));
   }
   if (review != before && !lost_.contains(probe))
     review.keep({touched.hull().begin - kept_seconds, touched.hull().end + kept_seconds});

@@ -25,7 +25,7 @@ class Reviewer {
     const Peers& peers;
     const Intake& intake;
     const Coverage& coverage;
-    const Roll& roll;
+    const ProbeLiveness& liveness;
   };
 
   explicit Reviewer(const Parts& parts) : parts_(parts) {}

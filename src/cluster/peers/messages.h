@@ -79,7 +79,7 @@ struct Notice {
   Since<2, std::vector<store::BatchId>> closed;
 };
 
-struct LedgerNews {
+struct ProbeRunsNews {
   Book probes;
   bool saved = false;
 };
@@ -208,7 +208,7 @@ struct ShardQuery {
 };
 
 using Body =
-    std::variant<Hello, News, Beat, Notice, LedgerNews, Delivery, Digest, Pull, Stage, Stage::Reply, FetchBlock,
+    std::variant<Hello, News, Beat, Notice, ProbeRunsNews, Delivery, Digest, Pull, Stage, Stage::Reply, FetchBlock,
                  FetchBlock::Reply, FetchHistory, FetchHistory::Reply, ShardQuery, ShardQuery::Reply, ListStaged,
                  ListStaged::Reply, TakeStock, TakeStock::Reply, Offer, Offer::Reply, CopyStaged, CopyStaged::Reply,
                  FindUnfinished, FindUnfinished::Reply, ProbeNotice>;

@@ -26,7 +26,7 @@ struct Peer {
   PeerClock clock;
   Condition condition;
   store::Inventory inventory;
-  Book saved_runs;  ///< What the ledger on its disk holds.
+  Book saved_runs;  ///< What the list of runs on its disk holds.
   std::string problem;
 
   /// Reachable for long enough that each side has found out what it missed.

@@ -106,9 +106,9 @@ results::Silences silences_left(Provisional& provisional, const results::Query& 
   return silences;
 }
 
-std::map<config::SiteId, RangeSet> lives_in(const Atlas& atlas) {
+std::map<config::SiteId, RangeSet> lives_in(const NetworkTimeline& timeline) {
   std::map<config::SiteId, RangeSet> lives;
-  for (const Era& era : atlas.eras()) {
+  for (const Era& era : timeline.eras()) {
     for (const config::Site& site : era.network->sites) lives[site.id].add(era.seconds);
   }
   return lives;
@@ -145,11 +145,11 @@ Second Answerer::final_until(ShardSet shards, Second start, Nanos fresh_for) {
   for (const Shard shard : each(shards)) {
     if (until == start) break;
     Finished& finished = finished_[shard];
-    if (finished.atlas != agreement_.atlas() || loop_.steady_now() - finished.noted_at > fresh_for) {
-      finished = {SlotRange{earliest_slot, latest_slot}, agreement_.atlas(), loop_.steady_now()};
+    if (finished.timeline != agreement_.timeline() || loop_.steady_now() - finished.noted_at > fresh_for) {
+      finished = {SlotRange{earliest_slot, latest_slot}, agreement_.timeline(), loop_.steady_now()};
       static const RangeSet always(all_time);
       const auto all_seconds = [](config::SiteId) -> const RangeSet& { return always; };
-      finished.seconds -= open_seconds(*finished.atlas, shard, *chains_.tip(shard).final, all_seconds).any;
+      finished.seconds -= open_seconds(*finished.timeline, shard, *chains_.tip(shard).final, all_seconds).any;
     }
     const auto range = std::ranges::find_if(finished.seconds, [&](SlotRange some) { return some.contains(start); });
     until = range == finished.seconds.end() ? start : std::min(until, range->end);
@@ -178,9 +178,9 @@ void Answerer::accept(Waiting waiting) {
 void Answerer::share_summary(Waiting waiting) {
   waiting.request.stored_only = true;
   const auto [found, is_new] =
-      summaries_.try_emplace(pack(answer_format, waiting.request), Summary{agreement_.atlas()});
+      summaries_.try_emplace(pack(answer_format, waiting.request), Summary{agreement_.timeline()});
   Summary& summary = found->second;
-  if (summary.atlas != agreement_.atlas()) return enqueue(std::move(waiting));
+  if (summary.timeline != agreement_.timeline()) return enqueue(std::move(waiting));
   if (!is_new && summary.packed.empty()) return summary.waiting.push_back(std::move(waiting));
   if (!is_new)
     return loop_.post([respond = std::move(waiting.respond), packed = summary.packed] { respond({.packed = packed}); });
@@ -229,7 +229,7 @@ Nanos Answerer::patience(const Waiting& waiting, ShardSet behind) const {
 /// it is matched for the reader, which for all lanes costs several times as much as the ranking.
 results::Query Answerer::provisional_part(results::Query query) const {
   if (query.kind == results::RowKind::flow && query.order != results::Order::time && !query.state) {
-    const Second in_loss_wait = (peers_.wall_now() - agreement_.atlas()->newest()->loss_wait) / 1s - 1;
+    const Second in_loss_wait = (peers_.wall_now() - agreement_.timeline()->newest()->loss_wait) / 1s - 1;
     query.end = std::max(query.start, std::min(query.end, in_loss_wait));
   }
   return query;
@@ -286,7 +286,7 @@ Provisional Answerer::collect(const ShardQuery& request, ShardSet shards) {
   for (const Peer* peer : peers_.all()) alone &= peer->reachable ? ~peer->shards : all_shards;
   if (query.start < losses_before) unsure |= alone;
   for (const Shard shard : each(unsure)) {
-    for (const LaneLife& life : agreement_.atlas()->lanes(shard)) provisional.doubt(life.lane);
+    for (const LaneLife& life : agreement_.timeline()->lanes(shard)) provisional.doubt(life.lane);
   }
   return provisional;
 }
@@ -300,9 +300,9 @@ Answerer::Keepers Answerer::keepers() const {
 }
 
 Answerer::Found Answerer::read(ShardQuery& request, ShardSet shards, Provisional provisional, size_t judging_bytes,
-                               const Atlas& atlas, const Keepers& keepers, Pulse* pulse,
+                               const NetworkTimeline& timeline, const Keepers& keepers, Pulse* pulse,
                                const std::function<void(size_t)>& judged) const {
-  if (request.query.lives_until != earliest_slot) request.query.lives = lives_in(atlas);
+  if (request.query.lives_until != earliest_slot) request.query.lives = lives_in(timeline);
   const auto others_may_know_better = [&](Shard shard) {
     const auto keeps_more = [&](const auto& keeper) {
       return has(keeper.first, shard) && archive_.has_expired_sooner(request.query, shard, keeper.second);
@@ -329,19 +329,19 @@ Answerer::Found Answerer::read(ShardQuery& request, ShardSet shards, Provisional
                       pulse != nullptr ? beat : std::function<bool()>(), provisional.settled);
   if (is_stopped || (!found.answer.unavailable.empty() && std::ranges::any_of(listed, others_may_know_better)))
     return {.declined = shards};
-  name_lost_time(found.answer, request.query, {listed.data(), listed.size()}, atlas, archive_);
-  name_lanes_of_shards(found.answer.unavailable, atlas, request.query);
+  name_lost_time(found.answer, request.query, {listed.data(), listed.size()}, timeline, archive_);
+  name_lanes_of_shards(found.answer.unavailable, timeline, request.query);
   found.answer.silences = silences_left(provisional, request.query);
   if (!provisional.incomplete.empty()) leave_out_short_rows(found.answer, provisional);
   found.incomplete = std::move(provisional.incomplete);
   return found;
 }
 
-void Answerer::Found::finish(const Atlas& atlas, const results::Query& query, bool packs, Level level) {
-  name_silences(answer, atlas);
+void Answerer::Found::finish(const NetworkTimeline& timeline, const results::Query& query, bool packs, Level level) {
+  name_silences(answer, timeline);
   if (!incomplete.empty()) {
     answer.unavailable.push_back(
-        omit_lanes(results::Omission::Kind::provisional, atlas, {incomplete.begin(), incomplete.end()}, query));
+        omit_lanes(results::Omission::Kind::provisional, timeline, {incomplete.begin(), incomplete.end()}, query));
     answer.unavailable.back().text.insert(0, "some provisional rows of ");
   }
   is_whole = answer.unavailable.empty();
@@ -359,7 +359,7 @@ bool Answerer::start(Waiting& waiting, ShardSet shards) {
     if (loop_.steady_now() - waiting.since < longest_wait_to_judge) return false;
     for (const auto& [shard, docket] : std::exchange(provisional.dockets, {})) provisional.lack(docket);
   }
-  if (waiting.request.query.step != 1 && agreement_.atlas()->eras().size() > 1)
+  if (waiting.request.query.step != 1 && agreement_.timeline()->eras().size() > 1)
     waiting.request.query.lives_until = end_of_final_seconds();
   const bool judges = !provisional.dockets.empty();
   const QueryWeight weight = weight_of(waiting.request);
@@ -383,15 +383,15 @@ bool Answerer::start(Waiting& waiting, ShardSet shards) {
   loop_.compute(
       pulse ? Pool::survey : Pool::read,
       [this, shards, provisional = std::move(provisional), request = std::move(waiting.request), packs = waiting.packs,
-       budget, pulse, end_judging, atlas = agreement_.atlas(), keepers = keepers(),
+       budget, pulse, end_judging, timeline = agreement_.timeline(), keepers = keepers(),
        level = agreement_.level()]() mutable {
         size_t judged_bytes = 0;
         // A survey may go on for minutes, in which others must be able to judge.
         const auto judged = [&](size_t bytes) {
           pulse ? loop_.post(std::bind_front(end_judging, bytes)) : void(judged_bytes = bytes);
         };
-        Found found = read(request, shards, std::move(provisional), budget, *atlas, keepers, pulse.get(), judged);
-        if (!pulse) found.finish(*atlas, request.query, packs, level);
+        Found found = read(request, shards, std::move(provisional), budget, *timeline, keepers, pulse.get(), judged);
+        if (!pulse) found.finish(*timeline, request.query, packs, level);
         return std::pair(std::move(found), judged_bytes);
       },
       [this, shards, declined, weight, work, began, pulse, end_judging, drops = chains_.drops(shards),

@@ -17,7 +17,7 @@ class Answerer {
     std::optional<ShardSet> unread;     ///< As in ShardQuery::Reply.
 
     /// Names the silences and the incomplete lanes, once all shards are in the answer.
-    void finish(const Atlas& atlas, const results::Query& query, bool packs, Level level);
+    void finish(const NetworkTimeline& timeline, const results::Query& query, bool packs, Level level);
   };
   /// What the readings of one survey's shards share.
   struct Pulse {
@@ -58,13 +58,13 @@ class Answerer {
   /// The seconds that were final on all of a shard's lanes.
   struct Finished {
     RangeSet seconds;
-    AtlasPtr atlas;
+    NetworkTimelinePtr timeline;
     Nanos noted_at{};
   };
 
   /// One row for each path, over seconds that are all final, which thus cannot change.
   struct Summary {
-    AtlasPtr atlas;
+    NetworkTimelinePtr timeline;
     SharedBytes packed;            ///< Empty while it is being read.
     std::vector<Waiting> waiting;  ///< For that.
   };
@@ -89,7 +89,7 @@ class Answerer {
   [[nodiscard]] Keepers keepers() const;
   /// Runs off the loop. Calls `judged` as soon as it has no more input to read.
   [[nodiscard]] Found read(ShardQuery& request, ShardSet shards, Provisional provisional, size_t judging_bytes,
-                           const Atlas& atlas, const Keepers& keepers, Pulse* pulse,
+                           const NetworkTimeline& timeline, const Keepers& keepers, Pulse* pulse,
                            const std::function<void(size_t)>& judged) const;
 
   Loop& loop_;

@@ -28,11 +28,13 @@ TEST(FlowPaths, APrefixThatMovedIsSoughtAtEverySiteThatHadIt) {
   results::Query query{.kind = results::RowKind::flow,
                        .end = 1000,
                        .flows = {{*parse_prefix("10.9.3.4"), *parse_prefix("10.2.0.0/15")}}};
-  const AtlasPtr atlas = or_throw(Atlas::draw(std::array{revision(1, 0, 0), revision(2, 100, 1)}, nullptr));
-  EXPECT_THAT(directions_of_flows(*atlas, query),
+  const NetworkTimelinePtr timeline =
+      or_throw(NetworkTimeline::draw(std::array{revision(1, 0, 0), revision(2, 100, 1)}, nullptr));
+  EXPECT_THAT(directions_of_flows(*timeline, query),
               Optional(UnorderedElementsAre(between("s0", "s2"), between("s1", "s2"))));
 
-  const AtlasPtr forgetful = or_throw(Atlas::draw(std::array{revision(2, 100, 1), revision(3, 200, 1)}, nullptr));
+  const NetworkTimelinePtr forgetful =
+      or_throw(NetworkTimeline::draw(std::array{revision(2, 100, 1), revision(3, 200, 1)}, nullptr));
   EXPECT_FALSE(directions_of_flows(*forgetful, query));
   query.start = 300;
   EXPECT_THAT(directions_of_flows(*forgetful, query), Optional(UnorderedElementsAre(between("s1", "s2"))));

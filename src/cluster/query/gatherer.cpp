@@ -40,10 +40,10 @@ bool would_misread(const Peer* peer, const results::Query& query) {
 /// For a collector that cannot learn the newest heads.
 results::Omission newest_rows(const Agreement& agreement, ShardSet shards, const results::Query& query) {
   using enum results::Omission::Kind;
-  const Atlas& atlas = *agreement.atlas();
-  const auto is_known = [&](const std::string& site) { return atlas.sites().contains(config::id_of(site)); };
+  const NetworkTimeline& timeline = *agreement.timeline();
+  const auto is_known = [&](const std::string& site) { return timeline.sites().contains(config::id_of(site)); };
   results::Omission rows =
-      omit_lanes(agreement.awaits_witnesses() ? starting : cut_off, atlas, lanes_of(atlas, shards), query);
+      omit_lanes(agreement.awaits_confirmers() ? starting : cut_off, timeline, lanes_of(timeline, shards), query);
   if (!query.src_site || !query.dst_site) {
     rows = {fmt::format("{}, and of {}", rows.text, results::unheard_sites), rows.kind};
   } else if (!is_known(*query.src_site) || !is_known(*query.dst_site)) {
@@ -138,7 +138,8 @@ ShardSet Gatherer::shards_of(const results::Query& query) const {
   ShardSet shards = 0;
   for (Shard shard = 0; shard < shard_count; ++shard) {
     // Rows outlast the versions of the network file that had their sites.
-    if (!agreement_.atlas()->lanes(shard).empty() || agreement_.records()[shard].head.height > 0) shards |= only(shard);
+    if (!agreement_.timeline()->lanes(shard).empty() || agreement_.records()[shard].head.height > 0)
+      shards |= only(shard);
   }
   if (!query.src_site || !query.dst_site) return shards;
   return shards & shard_between(config::id_of(*query.src_site), config::id_of(*query.dst_site));
@@ -154,7 +155,7 @@ std::optional<Second> Gatherer::end_of_fuller_page(const results::Query& query, 
   if (page.next.empty() || rows >= std::min<int64_t>((query.limit + 1) / 2, fewest_rows_of_a_full_page))
     return std::nullopt;
   // One lane has one thread in any case.
-  if (const auto directions = directions_of_flows(*agreement_.atlas(), query); directions && directions->size() <= 2)
+  if (const auto directions = directions_of_flows(*agreement_.timeline(), query); directions && directions->size() <= 2)
     return std::nullopt;
   const auto start = results::resume_position(query);
   const auto reached = results::resume_position({.cursor = page.next});
@@ -208,7 +209,7 @@ void Gatherer::gather(results::Query query, std::function<void(results::Answer)>
         gathering->query.state = results::State::final;
       }
       // What is undecided here may be lost in those blocks, unless it is still in its loss wait.
-      const Second waiting_from = (peers_.wall_now() - agreement_.atlas()->newest()->loss_wait) / 1s - 1;
+      const Second waiting_from = (peers_.wall_now() - agreement_.timeline()->newest()->loss_wait) / 1s - 1;
       gathering->done = [waiting_from, done = std::move(gathering->done)](results::Answer answer) {
         std::erase_if(answer.rows, [&](const results::Row& row) {
           return (row.pending > 0 || !row.waiting_for.empty()) && row.time <= waiting_from;
@@ -225,7 +226,7 @@ void Gatherer::gather(results::Query query, std::function<void(results::Answer)>
 void Gatherer::begin(const GatheringPtr& gathering, ShardSet shards) {
   results::Query& query = gathering->query;
   // Not for a follower, whose place must move on in every shard.
-  if (!query.after && !query.directions) query.directions = directions_of_flows(*agreement_.atlas(), query);
+  if (!query.after && !query.directions) query.directions = directions_of_flows(*agreement_.timeline(), query);
   if (query.directions) {
     ShardSet needed = 0;
     for (const auto& [src_site, dst_site] : *query.directions) needed |= shard_between(src_site, dst_site);
@@ -395,9 +396,9 @@ void Gatherer::take(const GatheringPtr& gathering, ShardSet shards, Answerer::Fo
 void Gatherer::finish(const GatheringPtr& gathering) {
   if (gathering->unreached != 0) {
     if (gathering->is_hedge) return;
-    const Atlas& atlas = *agreement_.atlas();
-    gathering->unavailable.push_back(omit_lanes(results::Omission::Kind::unreachable, atlas,
-                                                lanes_of(atlas, gathering->unreached), gathering->query));
+    const NetworkTimeline& timeline = *agreement_.timeline();
+    gathering->unavailable.push_back(omit_lanes(results::Omission::Kind::unreachable, timeline,
+                                                lanes_of(timeline, gathering->unreached), gathering->query));
     gathering->unavailable.back().text += ": no collector in reach can answer";
   }
   const auto deliver = [gathering](results::Answer answer) {

@@ -28,7 +28,7 @@ match::SegmentSet segments_asked_for(const results::Query& query, config::Lane l
 /// One shard's seconds below floors, as far as its chain leaves them to be named here.
 class Floors {
  public:
-  Floors(const Atlas& atlas, const store::Archive& archive, Shard shard) : atlas_(atlas) {
+  Floors(const NetworkTimeline& timeline, const store::Archive& archive, Shard shard) : timeline_(timeline) {
     const auto tip = archive.tip(shard);
     if (!tip) return;
     const auto& turned_up = tip->final_ranges.lost_parts.turned_up;
@@ -38,14 +38,14 @@ class Floors {
     }
     for (const auto& [end, bytes] : turned_up) {
       // What an earlier loss had closed is final in those blocks too, with no rows.
-      returns_.emplace_back(atlas.end_of_losses_below(shard, end - 1),
+      returns_.emplace_back(timeline.end_of_losses_below(shard, end - 1),
                             store::FinalRanges::decode(bytes.view()).value_or(store::FinalRanges()));
     }
   }
 
   /// Those in which any of the segments is lost, and has not come back from a newer backup.
   [[nodiscard]] RangeSet lost(config::Lane lane, match::SegmentSet segments, const RangeSet& life = all_time) const {
-    RangeSet seconds = atlas_.below_floors(lane).named(segments, life);
+    RangeSet seconds = timeline_.below_floors(lane).named(segments, life);
     for (const auto& [since, final] : returns_)
       seconds -= final.seconds(lane, segments) & SlotRange{since, latest_slot};
     return seconds;
@@ -60,35 +60,36 @@ class Floors {
   }
 
  private:
-  const Atlas& atlas_;
+  const NetworkTimeline& timeline_;
   RangeSet written_off_;
   std::vector<std::pair<Second, store::FinalRanges>> returns_;
   bool has_unknown_returns_ = false;
 };
 
-RangeSet seconds_below_floors(const Atlas& atlas, const store::Archive& archive, Shard shard,
+RangeSet seconds_below_floors(const NetworkTimeline& timeline, const store::Archive& archive, Shard shard,
                               const results::Query& query) {
-  const std::optional<uint64_t> lost_at = atlas.height_at_last_loss(shard);
+  const std::optional<uint64_t> lost_at = timeline.height_at_last_loss(shard);
   if (!lost_at) return {};
   // A follower that has passed that place has been told.
   if (query.after && query.after->contains(shard) && results::height_at(query.after->at(shard)) > *lost_at) return {};
   const auto is_asked_for = results::lane_filter(query);
-  const Floors floors(atlas, archive, shard);
-  RangeSet seconds = atlas.lost_anywhere();
-  for (const auto& [lane, life] : atlas.lanes(shard)) {
+  const Floors floors(timeline, archive, shard);
+  RangeSet seconds = timeline.lost_anywhere();
+  for (const auto& [lane, life] : timeline.lanes(shard)) {
     if (is_asked_for(lane)) seconds |= floors.lost(lane, segments_asked_for(query, lane), life);
   }
   return floors.beyond_the_chain(seconds & seconds_read_by(query));
 }
 
-void leave_out_short_sums(std::vector<results::Row>& rows, const Atlas& atlas, const store::Archive& archive) {
+void leave_out_short_sums(std::vector<results::Row>& rows, const NetworkTimeline& timeline,
+                          const store::Archive& archive) {
   std::map<Shard, Floors> floors;
   std::erase_if(rows, [&](const results::Row& row) {
     const config::SiteId src = config::id_of(row.src_site);
     const auto lane = config::Lane::between(src, config::id_of(row.dst_site));
     const Shard shard = store::shard_of(lane);
-    return atlas.height_at_last_loss(shard) &&
-           floors.try_emplace(shard, atlas, archive, shard)
+    return timeline.height_at_last_loss(shard) &&
+           floors.try_emplace(shard, timeline, archive, shard)
                .first->second.cut_short(lane, match::segment_bit(src == lane.low ? 0 : 1, row.segment),
                                         {row.time, row.time + row.seconds});
   });
@@ -96,9 +97,9 @@ void leave_out_short_sums(std::vector<results::Row>& rows, const Atlas& atlas, c
 
 /// Adds those of a shard's `lost` seconds that the query lacks.
 void add_narrowed(results::Omissions& omissions, Shard shard, const RangeSet& lost, const store::FinalRanges& final,
-                  const results::Query& query, const Atlas& atlas) {
+                  const results::Query& query, const NetworkTimeline& timeline) {
   RangeSet in_all_lanes = lost - final.written_off_in_parts();
-  if (atlas.lanes(shard).empty()) in_all_lanes &= atlas.of_unknown_lanes();
+  if (timeline.lanes(shard).empty()) in_all_lanes &= timeline.of_unknown_lanes();
   if (!in_all_lanes.empty()) omissions.push_back(store::lost_results(shard, in_all_lanes));
   RangeSet seconds;
   std::vector<config::Lane> lanes;
@@ -110,21 +111,21 @@ void add_narrowed(results::Omissions& omissions, Shard shard, const RangeSet& lo
   }
   if (lanes.empty()) return;
   omissions.emplace_back(store::lost_results(shard, seconds)).lanes =
-      omit_lanes(results::Omission::Kind::lost, atlas, std::move(lanes), query).lanes;
+      omit_lanes(results::Omission::Kind::lost, timeline, std::move(lanes), query).lanes;
 }
 
 }  // namespace
 
 void name_lost_time(results::Answer& answer, const results::Query& query, std::span<const Shard> shards,
-                    const Atlas& atlas, const store::Archive& archive) {
-  if (query.step > 1) leave_out_short_sums(answer.rows, atlas, archive);
+                    const NetworkTimeline& timeline, const store::Archive& archive) {
+  if (query.step > 1) leave_out_short_sums(answer.rows, timeline, archive);
   for (results::Omission& one : std::exchange(answer.unavailable, {})) {
     const auto tip = one.kind == results::Omission::Kind::lost ? archive.tip(one.shard.value()) : nullptr;
-    tip ? add_narrowed(answer.unavailable, *one.shard, one.seconds.value(), tip->final_ranges, query, atlas)
+    tip ? add_narrowed(answer.unavailable, *one.shard, one.seconds.value(), tip->final_ranges, query, timeline)
         : answer.unavailable.push_back(std::move(one));
   }
   for (const Shard shard : shards) {
-    if (const RangeSet seconds = seconds_below_floors(atlas, archive, shard, query); !seconds.empty())
+    if (const RangeSet seconds = seconds_below_floors(timeline, archive, shard, query); !seconds.empty())
       answer.unavailable.push_back(store::lost_results(shard, seconds));
   }
 }

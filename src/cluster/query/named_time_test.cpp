@@ -1,7 +1,7 @@
 // Time without rows is named, wherever on the path its cause lies.
 #include <gtest/gtest.h>
 
-#include "cluster/charter/atlas.h"
+#include "cluster/charter/network_timeline.h"
 #include "cluster/rig_test.h"
 
 namespace sojourn::cluster {
@@ -85,8 +85,8 @@ TEST(NamedTime, ASiteThatTheFileAfterALossLacksMayHaveLivedThroughIt) {
   for (const Second removed : {50, 100}) {
     const std::vector<config::Revision> revisions{{1, second_of(earliest_slot), network_text(3)},
                                                   {2, removed, network_text(2)}};
-    const AtlasPtr atlas = or_throw(Atlas::draw(revisions, nullptr, {}, 0, lost));
-    EXPECT_EQ(atlas->below_floors(config::Lane::between(config::id_of("s0"), config::id_of("s2"))).unlisted,
+    const NetworkTimelinePtr timeline = or_throw(NetworkTimeline::draw(revisions, nullptr, {}, 0, lost));
+    EXPECT_EQ(timeline->below_floors(config::Lane::between(config::id_of("s0"), config::id_of("s2"))).unlisted,
               removed == 100 ? RangeSet(SlotRange{100, 200}) : RangeSet());
   }
 }

@@ -112,9 +112,9 @@ void Surveyor::merge_if_due(const SurveyPtr& survey) {
     return;
   ++survey->merges;
   auto merge = [query = survey->request.query, parts = std::exchange(survey->parts, {}), found = survey->found, is_last,
-                packs = survey->for_peer, level = agreement_.level(), atlas = agreement_.atlas()]() mutable {
+                packs = survey->for_peer, level = agreement_.level(), timeline = agreement_.timeline()]() mutable {
     found.answer = results::merge(query, std::move(parts));
-    if (is_last) found.finish(*atlas, query, packs, level);
+    if (is_last) found.finish(*timeline, query, packs, level);
     return std::move(found);
   };
   loop_.compute(Pool::survey, std::move(merge), [this, survey, is_last](Answerer::Found found) {

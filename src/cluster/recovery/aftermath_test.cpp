@@ -114,14 +114,14 @@ TEST(Aftermath, ALaneThatWasSilentForTheLongestWaitCountsAsLostUpToThere) {
   constexpr Second end = rig_start + 8 * hour;
   Charter charter{.revisions = {{1, second_of(earliest_slot), network_text(3)}}, .reign = {3, {1}}};
   add_lost_time(charter, SlotRange{rig_start - hour, rig_start}, end, {});
-  const auto draw = [&] { return or_throw(Atlas::draw(charter.revisions, nullptr, {}, 0, charter.lost)); };
-  const AtlasPtr atlas = draw();
+  const auto draw = [&] { return or_throw(NetworkTimeline::draw(charter.revisions, nullptr, {}, 0, charter.lost)); };
+  const NetworkTimelinePtr timeline = draw();
   const batch::ProbeStatus at_work{.pin = {1, first_slot_of(end)}};
   const batch::ProbeStatus cut_off{.pin = {1, first_slot_of(rig_start)}};
   std::vector<Claimant> heard;
-  for (const config::Probe& probe : atlas->newest()->probes)
+  for (const config::Probe& probe : timeline->newest()->probes)
     heard.push_back({probe.id, probe.name.starts_with("s0") ? &at_work : &cut_off});
-  ASSERT_TRUE(set_floors(charter, *atlas, heard, std::chrono::seconds(end)));
+  ASSERT_TRUE(set_floors(charter, *timeline, heard, std::chrono::seconds(end)));
   const RangeSet lost = draw()->below_floors(config::Lane::between(config::id_of("s1"), config::id_of("s2"))).unkept;
   EXPECT_TRUE(lost.contains({rig_start, end - 6 * hour}));
   EXPECT_LT(lost.hull().end, end - 6 * hour + 600);
@@ -402,14 +402,14 @@ TEST(Aftermath, EveryLaneThatWaitedAtTheBackupIsListedHoweverManyThereAre) {
   Charter charter{.revisions = {{1, second_of(earliest_slot), network_text(130)}}};
   const SlotRange kept{rig_start, rig_start + 600};
   const LostTime& lost = add_lost_time(charter, kept, kept.end + 60, {});
-  const AtlasPtr atlas = or_throw(Atlas::draw(charter.revisions, nullptr, {}, 0, charter.lost));
-  const std::vector<LaneLife>& lanes = atlas->lanes(0);
+  const NetworkTimelinePtr timeline = or_throw(NetworkTimeline::draw(charter.revisions, nullptr, {}, 0, charter.lost));
+  const std::vector<LaneLife>& lanes = timeline->lanes(0);
   ASSERT_GT(lanes.size(), 130U);
   store::FinalRanges final;
   for (const LaneLife& life : lanes)
     final.add(life.lane, &life == lanes.data() ? kept : SlotRange{kept.begin, kept.begin + 1});
   const Stock stock{.tip = results::BlockHeader{.height = 1, .final_ranges = final.encode()}};
-  const auto bridge = or_throw(plan_bridge(0, {100}, {&stock, 1}, true, *atlas, {.lost_time = &lost, .level = 2}));
+  const auto bridge = or_throw(plan_bridge(0, {100}, {&stock, 1}, true, *timeline, {.lost_time = &lost, .level = 2}));
   const auto after = or_throw(store::FinalRanges::decode(bridge.value().block.header.final_ranges.view()));
   EXPECT_FALSE(after.written_off(lanes.front().lane, match::all_segments).contains(rig_start + 300));
   EXPECT_TRUE(after.written_off(lanes.back().lane, match::all_segments).contains(rig_start + 300));
@@ -419,15 +419,15 @@ TEST(Aftermath, ANewFoldersFloorCountsUnlessAWitnessIsHeardAndBothEndsHaveAMark)
   const auto lost_until = [](bool has_witness, const std::string& text) {
     Charter charter{.revisions = {{1, second_of(earliest_slot), text}}, .reign = {3, {1}}};
     add_lost_time(charter, SlotRange{rig_start - 60, rig_start}, rig_start + 60, {});
-    const auto draw = [&] { return or_throw(Atlas::draw(charter.revisions, nullptr, {}, 0, charter.lost)); };
-    const AtlasPtr atlas = draw();
+    const auto draw = [&] { return or_throw(NetworkTimeline::draw(charter.revisions, nullptr, {}, 0, charter.lost)); };
+    const NetworkTimelinePtr timeline = draw();
     const batch::ProbeStatus new_folder;
     batch::ProbeStatus old_folder{.pin = {1, first_slot_of(rig_start + 10)}};
     old_folder.recollection.value.retirements.charter_version = has_witness ? 1 : 0;
     std::vector<Claimant> heard;
-    for (const config::Probe& probe : atlas->newest()->probes)
+    for (const config::Probe& probe : timeline->newest()->probes)
       heard.push_back({probe.id, probe.name == "s1-h" ? &new_folder : &old_folder, first_slot_of(rig_start + 50)});
-    EXPECT_TRUE(set_floors(charter, *atlas, heard, std::chrono::seconds(rig_start + 60)));
+    EXPECT_TRUE(set_floors(charter, *timeline, heard, std::chrono::seconds(rig_start + 60)));
     const auto lane = config::Lane::between(config::id_of("s0"), config::id_of("s1"));
     return draw()->below_floors(lane).unkept.hull().end - rig_start;
   };

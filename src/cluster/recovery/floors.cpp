@@ -4,7 +4,7 @@
 #include "cluster/recovery/floors.h"
 
 #include "cluster/charter/counters.h"
-#include "cluster/input/roll.h"
+#include "cluster/input/probe_liveness.h"
 
 namespace sojourn::cluster {
 namespace {
@@ -15,10 +15,11 @@ constexpr Second longest_wait_seconds = 6 * 3600;
 constexpr Second wait_lead_seconds = 300;
 
 /// Those that the reign takes and that have no floor, from the latest network file to the earliest.
-std::vector<Claimant> waiting_among(std::span<const Claimant> heard, const Charter& charter, const Atlas& atlas) {
+std::vector<Claimant> waiting_among(std::span<const Claimant> heard, const Charter& charter,
+                                    const NetworkTimeline& timeline) {
   std::vector<Claimant> waiting;
   std::ranges::copy_if(heard, std::back_inserter(waiting), [&](const Claimant& one) {
-    return charter.reign.takes(*one.status) && atlas.floorless().contains(one.probe);
+    return charter.reign.takes(*one.status) && timeline.floorless().contains(one.probe);
   });
   std::ranges::stable_sort(waiting, std::greater(), [](const Claimant& one) { return one.status->network_version; });
   return waiting;
@@ -30,12 +31,12 @@ bool follows(const Claimant& claimant, const KeptFile& file) {
 }
 
 /// A later version with the same digests may still have had other limits.
-bool shows_a_lost_file(const Claimant& claimant, const Charter& charter, const Atlas& atlas) {
+bool shows_a_lost_file(const Claimant& claimant, const Charter& charter, const NetworkTimeline& timeline) {
   if (claimant.status->pin.reign == charter.reign.id) return false;
   const LostTime& lost = charter.lost.back();
   const uint64_t followed = claimant.status->network_version;
-  const uint64_t in_force = atlas.era_at(lost.seconds.end - 1).version;
-  return followed > lost.known_version && (followed > in_force || !follows(claimant, *atlas.files().at(in_force)));
+  const uint64_t in_force = timeline.era_at(lost.seconds.end - 1).version;
+  return followed > lost.known_version && (followed > in_force || !follows(claimant, *timeline.files().at(in_force)));
 }
 
 /// A folder with no mark may have replaced one that had sent reports, but not after this run began.
@@ -44,7 +45,7 @@ Floor floor_of(const Claimant& claimant) {
   return pin.sent_until > earliest_slot ? Floor{pin.sent_until, true} : Floor{claimant.run_began};
 }
 
-/// Returns whether any of the probes was the first witness, or knew of later retirements than `lost` did.
+/// Returns whether any of the probes was the first confirmer, or knew of later retirements than `lost` did.
 bool hear_of_retirements(LostTime& lost, const Reign& reign, std::span<const Claimant> heard) {
   batch::Retirements& known = lost.retirements.value;
   const auto before = std::pair(known.charter_version, lost.witnessed.value.has_value());
@@ -79,12 +80,12 @@ void settle(LostTime& lost, const std::map<config::ProbeId, Floor>& floors) {
 }
 
 /// An earlier version's text is an edit that was undone, or a stale copy. A probe that is yet to be heard may tell.
-bool may_be_a_lost_file(const Charter& charter, const Atlas& atlas, std::span<const Claimant> heard,
+bool may_be_a_lost_file(const Charter& charter, const NetworkTimeline& timeline, std::span<const Claimant> heard,
                         const order::Recover& order) {
   if (order.network.empty() || order.network == charter.revisions.back().text) return false;
   const auto is_heard = [&](config::ProbeId probe) { return std::ranges::count(heard, probe, &Claimant::probe) > 0; };
   return std::ranges::count(charter.revisions, order.network, &config::Revision::text) == 0 ||
-         std::ranges::all_of(atlas.floorless(), is_heard);
+         std::ranges::all_of(timeline.floorless(), is_heard);
 }
 
 /// The probes' file keeps its own date if it is the only one that was lost. Otherwise it must stand in for the others.
@@ -99,12 +100,13 @@ Second date_of_lost_file(const Charter& charter, std::span<const Claimant> follo
   return lost.kept_until;
 }
 
-void put_in_force(Charter& charter, const Atlas& atlas, const config::Network& network, Second since, Nanos now) {
+void put_in_force(Charter& charter, const NetworkTimeline& timeline, const config::Network& network, Second since,
+                  Nanos now) {
   LostTime& lost = charter.lost.back();
   // Whatever has been taken since has lost its slices for sites that were not known.
   const bool has_taken_input = !lost.floors.empty();
   for (const config::Probe& probe : network.probes) {
-    if (has_taken_input && atlas.era_at(lost.seconds.end - 1).network->site(probe.site) == nullptr)
+    if (has_taken_input && timeline.era_at(lost.seconds.end - 1).network->site(probe.site) == nullptr)
       lost.floors[probe.id] = {slot_at(now) + revision_lead_seconds * slots_per_second};
   }
   const uint64_t version =
@@ -124,17 +126,17 @@ LostTime& add_lost_time(Charter& charter, const RangeSet& kept, Second end, cons
   return charter.lost.emplace_back(std::move(lost));
 }
 
-Result<bool> make_up_for_lost_file(Charter& charter, const Atlas& atlas, std::span<const Claimant> heard,
+Result<bool> make_up_for_lost_file(Charter& charter, const NetworkTimeline& timeline, std::span<const Claimant> heard,
                                    const order::Recover& order, bool is_new, Nanos now) {
   LostTime& lost = charter.lost.back();
-  std::vector<Claimant> foremost = waiting_among(heard, charter, atlas);
+  std::vector<Claimant> foremost = waiting_among(heard, charter, timeline);
   std::erase_if(foremost, [&](const Claimant& one) { return one.status->pin.reign == charter.reign.id; });
   const uint64_t latest = foremost.empty() ? 0 : foremost.front().status->network_version;
   std::erase_if(foremost,
                 [latest](const Claimant& one) { return latest == 0 || one.status->network_version < latest; });
-  if (!std::ranges::all_of(foremost, [&](const Claimant& one) { return shows_a_lost_file(one, charter, atlas); }))
+  if (!std::ranges::all_of(foremost, [&](const Claimant& one) { return shows_a_lost_file(one, charter, timeline); }))
     return false;
-  if (foremost.empty() && !(is_new && may_be_a_lost_file(charter, atlas, heard, order))) return false;
+  if (foremost.empty() && !(is_new && may_be_a_lost_file(charter, timeline, heard, order))) return false;
 
   // Rows have been made under versions that were applied since, so no file may take their place.
   const auto next = std::ranges::lower_bound(charter.revisions, lost.seconds.end, {}, &config::Revision::in_force_from);
@@ -149,7 +151,7 @@ Result<bool> make_up_for_lost_file(Charter& charter, const Atlas& atlas, std::sp
   if (order.network.empty() && !may_keep_its_own)
     return fail("the probes follow a newer network file than the collectors have; give that file with --config");
   const auto network =
-      order.network.empty() ? atlas.newest() : config::parse_network(order.network, "the network file");
+      order.network.empty() ? timeline.newest() : config::parse_network(order.network, "the network file");
   SOJOURN_TRY(network);
   const auto follows_it = [file = KeptFile(*network)](const Claimant& one) { return follows(one, file); };
   lost.lacks_file = !foremost.empty() && std::ranges::none_of(foremost, follows_it);
@@ -159,32 +161,32 @@ Result<bool> make_up_for_lost_file(Charter& charter, const Atlas& atlas, std::sp
         "probe {} follows a network file with other sites, prefixes or probes, or other carriers; give that file with "
         "--config, or add "
         "--accept-config to go on with loss unknown in what the probes have spooled",
-        atlas.probe(differs->probe)->name);
+        timeline.probe(differs->probe)->name);
   }
-  put_in_force(charter, atlas, **network, date_of_lost_file(charter, foremost), now);
+  put_in_force(charter, timeline, **network, date_of_lost_file(charter, foremost), now);
   lost.known_version = std::max(lost.known_version, latest);
   return true;
 }
 
-RangeSet awaiting_floors(const Atlas& atlas, const LaneLife& life) {
-  const BelowFloors below = atlas.below_floors(life.lane);
+RangeSet awaiting_floors(const NetworkTimeline& timeline, const LaneLife& life) {
+  const BelowFloors below = timeline.below_floors(life.lane);
   return (below.unkept - below.settled) & life.seconds;
 }
 
-bool set_floors(Charter& charter, const Atlas& atlas, std::span<const Claimant> heard, Nanos now) {
+bool set_floors(Charter& charter, const NetworkTimeline& timeline, std::span<const Claimant> heard, Nanos now) {
   LostTime& newest = charter.lost.back();
   std::map<config::ProbeId, Floor> floors;
-  for (const Claimant& claimant : waiting_among(heard, charter, atlas)) {
-    if (shows_a_lost_file(claimant, charter, atlas)) continue;
+  for (const Claimant& claimant : waiting_among(heard, charter, timeline)) {
+    if (shows_a_lost_file(claimant, charter, timeline)) continue;
     newest.known_version = std::max(newest.known_version, claimant.status->network_version);
     Floor& floor = floors.try_emplace(claimant.probe, floor_of(claimant)).first->second;
     floor = std::max(floor, floor_of(claimant));
   }
   const bool is_overdue = second_of(slot_at(now)) > newest.seconds.end + longest_wait_seconds;
   const Second silent_since = second_of(slot_at(now - removed_silence));
-  for (const config::ProbeId probe : atlas.floorless()) {
+  for (const config::ProbeId probe : timeline.floorless()) {
     const bool is_given_up = charter.retired.contains(probe) ||
-                             (silent_since >= newest.seconds.end && is_removed(atlas, probe, silent_since));
+                             (silent_since >= newest.seconds.end && is_removed(timeline, probe, silent_since));
     const bool is_dead = is_given_up && std::ranges::count(heard, probe, &Claimant::probe) == 0;
     if (is_dead || is_overdue) floors.try_emplace(probe, newest.highest_floor());
   }

@@ -53,7 +53,7 @@ std::string describe(const Peer& peer) {
   return peer.problem.empty() ? peer.name : fmt::format("{} ({})", peer.name, peer.problem);
 }
 
-std::string describe(std::span<const Bridge> bridges, const Atlas& atlas) {
+std::string describe(std::span<const Bridge> bridges, const NetworkTimeline& timeline) {
   constexpr size_t most_named = 12;
   RangeSet seconds;
   std::vector<std::string> lanes;
@@ -61,12 +61,12 @@ std::string describe(std::span<const Bridge> bridges, const Atlas& atlas) {
   for (const Bridge& bridge : bridges) {
     // What was final is not known where a probe has yet to be heard, so all of that time may be gone.
     RangeSet gone = bridge.seconds;
-    for (const LaneLife& lane : atlas.lanes(bridge.block.header.shard)) gone |= awaiting_floors(atlas, lane);
+    for (const LaneLife& lane : timeline.lanes(bridge.block.header.shard)) gone |= awaiting_floors(timeline, lane);
     if (gone.empty()) continue;
     seconds |= gone;
-    has_unlisted |= atlas.lanes(bridge.block.header.shard).empty();
-    for (const auto& [lane, life] : atlas.lanes(bridge.block.header.shard))
-      lanes.push_back(fmt::format("{} <-> {}", atlas.site_name(lane.low), atlas.site_name(lane.high)));
+    has_unlisted |= timeline.lanes(bridge.block.header.shard).empty();
+    for (const auto& [lane, life] : timeline.lanes(bridge.block.header.shard))
+      lanes.push_back(fmt::format("{} <-> {}", timeline.site_name(lane.low), timeline.site_name(lane.high)));
   }
   if (seconds.empty() && is_skip(bridges.front().block.header.parent))
     return "No second is lost, and measuring goes on.";
@@ -112,7 +112,7 @@ void Recovery::take_own_stock(const Peers::Respond<TakeStock>& respond) const {
     if (agreement.from_backup() || ((is_veteran_ || agreement.synced()) && has(agreement.held(), shard)))
       stocks[shard].own_height = own_heights_[shard];
   }
-  const store::Needs needs = work_out_needs(*agreement.atlas(), the_.intake, the_.chains);
+  const store::Needs needs = work_out_needs(*agreement.timeline(), the_.intake, the_.chains);
   for (const auto& [site, by_shard] : needs.by_site) {
     for (const auto& [shards, slots] : by_shard) {
       for (const Shard shard : each(shards)) stocks[shard].needed[site] |= slots;
@@ -128,7 +128,7 @@ void Recovery::carry_out(const order::Recover& order, const Reply& reply) {
   // Every head that was ever served is known to some collector, and an echo brings all that its sender knows.
   the_.loop.schedule(echo_wait, [this, without_one = order.without_one, attempt, sounded_at] {
     the_.agreement.refresh([this, without_one, attempt, sounded_at](const Result<>& current) {
-      if (!current && the_.agreement.awaits_witnesses())
+      if (!current && the_.agreement.awaits_confirmers())
         return attempt->reply({Kind::under_way, "Waiting a moment for the probes."});
       if (!current && (!the_.agreement.reaches_etcd() || !the_.agreement.rolled_back()))
         return attempt->reply({Kind::try_another, current.error().message});
@@ -234,7 +234,7 @@ void Recovery::write_heads(const AttemptPtr& attempt, Memory memory) {
   Charter charter = the_.agreement.charter();
   // Swaps from before the loss, should any still land, then fail.
   charter.version = memory == Memory::living ? charter.version + 1 : version_after_loss(charter.version, now);
-  const RangeSet kept = kept_seconds(attempt->records, attempt->stocks, *the_.agreement.atlas());
+  const RangeSet kept = kept_seconds(attempt->records, attempt->stocks, *the_.agreement.timeline());
   const ShardRecords first = first_placement(charter.seats);
   const results::Hash skip = has_used_heights_again(*attempt) ? store::skip_after_a_fork : results::Hash{};
   Spans spans;
@@ -329,8 +329,8 @@ RangeSet Recovery::held_slots(config::ProbeId probe, Shard shard) const {
 
 std::map<config::ProbeId, Recovery::Owed> Recovery::owed() const {
   std::map<config::ProbeId, Owed> slots;
-  for (const config::Probe& probe : the_.agreement.atlas()->newest()->probes) {
-    const Roll::Heard* heard = the_.roll.heard(probe.id);
+  for (const config::Probe& probe : the_.agreement.timeline()->newest()->probes) {
+    const ProbeLiveness::Heard* heard = the_.liveness.heard(probe.id);
     // An older status may be from before the loss.
     if (heard == nullptr || the_.loop.steady_now() - heard->at >= status_lasts) continue;
     const RangeSet known = the_.intake.known_slots(probe.id);
@@ -352,7 +352,7 @@ RangeSet Recovery::lost_slots(config::ProbeId probe, Slot owed_from, Shard shard
     const bool has_floor = time.floors.contains(probe);
     lost -= SlotRange{earliest_slot, (has_floor ? time.floors.at(probe) : time.highest_floor()).slot};
   }
-  const Ledger::Page* page = the_.ledger.page(probe);
+  const ProbeRuns::Page* page = the_.probe_runs.page(probe);
   if (page == nullptr) return lost;
   for (const auto& [incarnation, run] : page->runs) {
     for (const auto& [reason, slots] : run.gaps) {
@@ -367,12 +367,12 @@ RangeSet Recovery::lost_slots(config::ProbeId probe, Slot owed_from, Shard shard
 }
 
 Aftermath Recovery::aftermath(const Attempt& attempt, Shard shard) const {
-  const Atlas& atlas = *the_.agreement.atlas();
+  const NetworkTimeline& timeline = *the_.agreement.timeline();
   std::set<config::SiteId> sites;
-  for (const auto& [lane, life] : atlas.lanes(shard))
-    std::ranges::copy(atlas.sites_of(lane), std::inserter(sites, sites.end()));
+  for (const auto& [lane, life] : timeline.lanes(shard))
+    std::ranges::copy(timeline.sites_of(lane), std::inserter(sites, sites.end()));
   Aftermath found{.level = the_.agreement.level()};
-  for (const config::Probe& probe : atlas.newest()->probes) {
+  for (const config::Probe& probe : timeline.newest()->probes) {
     if (!sites.contains(probe.site)) continue;
     const auto owed = attempt.owed.find(probe.id);
     found.all_heard &= owed != attempt.owed.end();
@@ -386,9 +386,9 @@ Aftermath Recovery::aftermath(const Attempt& attempt, Shard shard) const {
 
 Recovery::Look Recovery::look_for_input(const Attempt& attempt, Slot explained_before) const {
   Look look{the_.loop.steady_now()};
-  for (const config::Probe& probe : the_.agreement.atlas()->newest()->probes) {
+  for (const config::Probe& probe : the_.agreement.timeline()->newest()->probes) {
     const auto owed = attempt.owed.find(probe.id);
-    if (owed == attempt.owed.end() || look.at - the_.roll.heard(probe.id)->at >= status_lasts) continue;
+    if (owed == attempt.owed.end() || look.at - the_.liveness.heard(probe.id)->at >= status_lasts) continue;
     for (Shard shard = 0; shard < shard_count; ++shard) {
       RangeSet needed;
       for (const Stock& stock : attempt.stocks[shard]) {
@@ -415,7 +415,7 @@ std::optional<Recovery::Look> Recovery::look_twice(Look look, std::optional<Look
   return look;
 }
 
-/// Whether the cluster worked on after it was put back, until a witness came. If that was before this collector
+/// Whether the cluster worked on after it was put back, until a confirmer came. If that was before this collector
 /// started, etcd was last trusted after the newest reports that are lost, by the word of probes that have gone on
 /// since.
 bool Recovery::has_used_heights_again(const Attempt& attempt) const {
@@ -434,8 +434,8 @@ bool Recovery::has_used_heights_again(const Attempt& attempt) const {
 
 bool Recovery::hears_of_a_lost_file() const {
   const Charter& charter = the_.agreement.charter();
-  return std::ranges::any_of(the_.agreement.atlas()->newest()->probes, [&](const config::Probe& probe) {
-    const Roll::Heard* heard = the_.roll.heard(probe.id);
+  return std::ranges::any_of(the_.agreement.timeline()->newest()->probes, [&](const config::Probe& probe) {
+    const ProbeLiveness::Heard* heard = the_.liveness.heard(probe.id);
     return heard != nullptr && heard->status.pin.reign == charter.reign.id &&
            heard->status.network_version > charter.revisions.back().version;
   });
@@ -453,13 +453,13 @@ bool Recovery::hears_all_at_work(const Attempt& attempt) const {
     const auto owed = attempt.owed.find(probe.id);
     return owed != attempt.owed.end() ? owed->second.is_witness : the_.agreement.charter().retired.contains(probe.id);
   };
-  return !attempt.owed.empty() && std::ranges::all_of(the_.agreement.atlas()->newest()->probes, is_heard_or_retired);
+  return !attempt.owed.empty() && std::ranges::all_of(the_.agreement.timeline()->newest()->probes, is_heard_or_retired);
 }
 
 bool Recovery::awaits_probes(const Attempt& attempt) const {
   const auto is_heard = [&](const config::Probe& probe) { return attempt.owed.contains(probe.id); };
   return the_.loop.steady_now() - started_ < probes_awaited &&
-         !std::ranges::all_of(the_.agreement.atlas()->newest()->probes, is_heard);
+         !std::ranges::all_of(the_.agreement.timeline()->newest()->probes, is_heard);
 }
 
 ShardSet Recovery::searched() const {
@@ -474,7 +474,7 @@ Result<std::vector<Bridge>> Recovery::plan_bridges(const Attempt& attempt) const
   std::vector<Bridge> bridges;
   for (Shard shard = 0; shard < shard_count; ++shard) {
     auto bridge = plan_bridge(shard, attempt.records[shard].head, attempt.stocks[shard], has(searched(), shard),
-                              *the_.agreement.atlas(), aftermath(attempt, shard));
+                              *the_.agreement.timeline(), aftermath(attempt, shard));
     SOJOURN_TRY(bridge);
     if (*bridge) bridges.push_back(std::move(**bridge));
   }
@@ -486,7 +486,7 @@ void Recovery::write_off(const AttemptPtr& attempt) {
   if (!planned) return attempt->reply({Kind::refused, planned.error().message});
   const std::vector<Bridge>& bridges = *planned;
   const bool goes_by_spans = !bridges.empty() && !is_skip(bridges.front().block.header.parent);
-  if (goes_by_spans || has_lost_the_ledger()) recall_terms(*attempt);
+  if (goes_by_spans || has_lost_probe_runs()) recall_terms(*attempt);
   if (bridges.empty()) return give_up_input(attempt);
   if (goes_by_spans && awaits_probes(*attempt))
     return attempt->reply({Kind::under_way, "Waiting a moment for the probes."});
@@ -506,21 +506,21 @@ void Recovery::write_off(const AttemptPtr& attempt) {
 }
 
 /// A folder's first report accounts for all earlier time.
-bool Recovery::has_lost_the_ledger() const {
-  return std::ranges::all_of(the_.agreement.atlas()->newest()->probes, [this](const config::Probe& probe) {
+bool Recovery::has_lost_probe_runs() const {
+  return std::ranges::all_of(the_.agreement.timeline()->newest()->probes, [this](const config::Probe& probe) {
     return !lost_slots(probe.id, earliest_slot + 1, 0).empty();
   });
 }
 
-/// The ledger may have gone with the input, and seconds before a probe's term pass for no traffic. So each is given a
-/// gap of one slot as far back as it may have been at work.
+/// The list of runs may have gone with the input, and seconds before a probe's term pass for no traffic. So each is
+/// given a gap of one slot as far back as it may have been at work.
 void Recovery::recall_terms(const Attempt& attempt) const {
   RangeSet final = final_seconds(attempt);
   for (const auto& [shard, span] : attempt.spans) final |= span;
   const Slot first = final.empty() ? earliest_slot : first_slot_of(final.hull().begin);
   if (first <= earliest_slot) return;
-  for (const config::Probe& probe : the_.agreement.atlas()->newest()->probes)
-    the_.ledger.add({probe.id, {first, first + 1}, earlier_runs, Reason::spool_lost});
+  for (const config::Probe& probe : the_.agreement.timeline()->newest()->probes)
+    the_.probe_runs.add({probe.id, {first, first + 1}, earlier_runs, Reason::spool_lost});
 }
 
 /// Where no block went with the input, its seconds were never final, and can turn so as unknown.
@@ -538,7 +538,7 @@ void Recovery::give_up_input(const AttemptPtr& attempt) {
     RangeSet seconds;
     for (const auto& [probe, slots] : confirmed->lost) {
       for (const SlotRange range : slots) {
-        the_.ledger.add({probe, range, earlier_runs, Reason::never_reported});
+        the_.probe_runs.add({probe, range, earlier_runs, Reason::never_reported});
         if (!attempt->owed.at(probe).is_everything) seconds |= seconds_of(look.awaited & range);
       }
     }
@@ -562,7 +562,7 @@ void Recovery::leave_accounts_open(const AttemptPtr& attempt) {
     return conclude(*attempt);
   }
   const auto edit = [this](Charter& charter) {
-    for (const config::Probe& probe : the_.agreement.atlas()->newest()->probes)
+    for (const config::Probe& probe : the_.agreement.timeline()->newest()->probes)
       charter.unaccounted.value[probe.id] = slot_at(the_.peers.wall_now());
     return true;
   };
@@ -573,7 +573,9 @@ void Recovery::leave_accounts_open(const AttemptPtr& attempt) {
 
 void Recovery::account_for_probes() {
   const auto& unaccounted = the_.agreement.charter().unaccounted.value;
-  const auto is_heard = [this](const auto& one) { return !the_.roll.copies_heard(one.first, status_lasts).empty(); };
+  const auto is_heard = [this](const auto& one) {
+    return !the_.liveness.copies_heard(one.first, status_lasts).empty();
+  };
   // One collector does it for all.
   const auto comes_first = [this](const Peer* peer) {
     return peer->reachable && peer->condition.commits && peer->name < the_.agreement.self();
@@ -608,7 +610,7 @@ void Recovery::settle_accounts(const std::map<config::ProbeId, Owed>& owed) {
   const std::optional<Look> confirmed = look_twice(look, first_account_);
   if (!confirmed) return;
   for (const auto& [probe, slots] : confirmed->lost) {
-    for (const SlotRange range : slots) the_.ledger.add({probe, range, earlier_runs, Reason::never_reported});
+    for (const SlotRange range : slots) the_.probe_runs.add({probe, range, earlier_runs, Reason::never_reported});
   }
   const auto is_settled = [look, owed](const auto& one) {
     return owed.contains(one.first) && owed.at(one.first).from >= one.second && look.lost.at(one.first).empty();
@@ -622,7 +624,7 @@ void Recovery::settle_accounts(const std::map<config::ProbeId, Owed>& owed) {
 /// and the charter, unless this process has just written it off.
 void Recovery::conclude(const Attempt& attempt) {
   if (deeds_.empty()) deeds_.emplace_back("etcd has everything that the collectors know.");
-  const RangeSet gone = seconds_written_off(attempt.stocks) | the_.agreement.atlas()->maybe_unkept();
+  const RangeSet gone = seconds_written_off(attempt.stocks) | the_.agreement.timeline()->maybe_unkept();
   if (!std::exchange(has_written_off_, false) && !gone.empty()) {
     deeds_.push_back(fmt::format("Any results {} were written off, and are gone unless they have turned up since.",
                                  store::describe_period(gone)));
@@ -653,7 +655,7 @@ void Recovery::commit(const AttemptPtr& attempt, const std::vector<Bridge>& brid
     std::ranges::copy_if(bridges, std::back_inserter(committed),
                          [&](const Bridge& bridge) { return has(*won, bridge.block.header.shard); });
     has_written_off_ |= !committed.empty();
-    if (!committed.empty()) spdlog::error(deeds_.emplace_back(describe(committed, *the_.agreement.atlas())));
+    if (!committed.empty()) spdlog::error(deeds_.emplace_back(describe(committed, *the_.agreement.timeline())));
     // The next attempt finds what is left, if anything is.
     attempt->reply({Kind::under_way, "Writing off what no collector holds."});
   });

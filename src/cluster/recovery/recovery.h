@@ -5,7 +5,7 @@
 
 #include "cluster/commit/chains.h"
 #include "cluster/input/intake.h"
-#include "cluster/input/roll.h"
+#include "cluster/input/probe_liveness.h"
 #include "cluster/orders/admin.h"
 #include "cluster/recovery/succession.h"
 #include "cluster/recovery/write_off.h"
@@ -23,12 +23,12 @@ class Recovery {
     Chains& chains;
     const store::Archive& archive;
     const Intake& intake;
-    Ledger& ledger;
-    const Roll& roll;
+    ProbeRuns& probe_runs;
+    const ProbeLiveness& liveness;
     const Succession& succession;
   };
 
-  /// `is_veteran` is as in witnesses.h.
+  /// `is_veteran` is as in confirmers.h.
   Recovery(const Parts& parts, bool is_veteran);
 
   void carry_out(const order::Recover& order, const Reply& reply);
@@ -80,7 +80,7 @@ class Recovery {
   void take_own_stock(const Peers::Respond<TakeStock>& respond) const;
   [[nodiscard]] Result<std::vector<Bridge>> plan_bridges(const Attempt& attempt) const;
   void write_off(const AttemptPtr& attempt);
-  [[nodiscard]] bool has_lost_the_ledger() const;
+  [[nodiscard]] bool has_lost_probe_runs() const;
   void recall_terms(const Attempt& attempt) const;
   void give_up_input(const AttemptPtr& attempt);
   void leave_accounts_open(const AttemptPtr& attempt);

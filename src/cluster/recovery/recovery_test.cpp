@@ -509,7 +509,7 @@ TEST(Recovery, ABacklogThatLiveReportsHadPassedDoesNotBoundTheHole) {
   EXPECT_THAT(rig.paths("c1", lost_at - 10, lost_at - 5).unavailable, Contains(HasSubstr("has lost the results")));
 }
 
-Disks copy_and_go_on_before_witnesses(Disaster& rig) {
+Disks copy_and_go_on_before_confirmers(Disaster& rig) {
   for (auto& [name, probe] : rig.probes) probe.milestone.emplace();
   Disks copies = rig.copy_disks();
   rig.world.run_for(20s);
@@ -519,7 +519,7 @@ Disks copy_and_go_on_before_witnesses(Disaster& rig) {
 /// The receipts of the last seconds never came, but for the newest. The backlog gets through `after` the order.
 void expect_the_hole_to_reach_past_a_backlog(Nanos after) {
   Disaster rig(1);
-  Disks copies = copy_and_go_on_before_witnesses(rig);
+  Disks copies = copy_and_go_on_before_confirmers(rig);
   const Second lost_at = rig.now();
   ASSERT_EQ(rig.fault_in("c1", lost_at - 7, lost_at - 5), "");
   for (auto& [name, probe] : rig.probes) {
@@ -544,7 +544,7 @@ TEST(Recovery, ABacklogThatIsHeldUpHidesNoLostReportBehindIt) { expect_the_hole_
 
 TEST(Recovery, SecondsThatWereFinalWithNoReceiptAreNotJudgedAgain) {
   Disaster rig(3);
-  Disks copies = copy_and_go_on_before_witnesses(rig);
+  Disks copies = copy_and_go_on_before_confirmers(rig);
   const Second lost_at = rig.now();
   ASSERT_EQ(rig.fault_in("c1", lost_at - 7, lost_at - 4), "");
   for (auto& [name, probe] : rig.probes) {

@@ -75,7 +75,7 @@ TEST(Rollback, NothingTurnsFinalOrPassesForCurrentBeforeAWitnessIsHeard) {
   }
 }
 
-TEST(Rollback, ADiskThatHasLostItsLedgerWaitsForWitnessesToo) {
+TEST(Rollback, ADiskThatHasLostItsProbeRunsWaitsForConfirmersToo) {
   Rig rig(1, 1, 2);
   rig.all_go_live();
   rig.world.run_for(8s);
@@ -116,7 +116,7 @@ TEST(Rollback, APlainRestartWaitsForHalfOfTheProbesAndIsOverWithinTenSeconds) {
   }
 }
 
-/// With no witness left, the disks, etcd and probes are the same to the byte whether or not the cluster has run since
+/// With no confirmer left, the disks, etcd and probes are the same to the byte whether or not the cluster has run since
 /// the copy. Only a follower knows.
 TEST(Rollback, WithNoWitnessOnlyAFollowerCanTellAndItIsTold) {
   for (const bool has_run : {false, true}) {
@@ -208,7 +208,7 @@ TEST(Rollback, OfOneDiskByAMomentLosesNothing) {
 
 enum class Witness : uint8_t { prompt, late, late_and_then_a_restart, late_and_after_a_restart };
 
-/// Blocks that turn final before the witness is heard take heights below the follower's, so it must be told.
+/// Blocks that turn final before the confirmer is heard take heights below the follower's, so it must be told.
 TEST(Rollback, AFollowerIsToldOfHeightsThatWereUsedAgainBeforeALateWitness) {
   using enum Witness;
   for (const Witness witness : {prompt, late, late_and_then_a_restart, late_and_after_a_restart}) {
@@ -251,8 +251,8 @@ TEST(Rollback, AFollowerIsToldOfHeightsThatWereUsedAgainBeforeALateWitness) {
   }
 }
 
-/// A witness that is away and a probe that has died give the collectors the same input. Beside the dead one the other
-/// sites' rows are due in 10 s, so they turn final beside the witness too.
+/// A confirmer that is away and a probe that has died give the collectors the same input. Beside the dead one the other
+/// sites' rows are due in 10 s, so they turn final beside the confirmer too.
 TEST(TwoTruths, AWitnessThatIsAwayLooksLikeADeadProbe) {
   const auto rows_after_a_restart = [](bool has_run_since_the_copy) {
     Rig rig(1, 3, 3);

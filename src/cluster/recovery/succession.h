@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cluster/input/intake.h"
-#include "cluster/input/roll.h"
+#include "cluster/input/probe_liveness.h"
 #include "cluster/input/welcome.h"
 #include "cluster/recovery/floors.h"
 
@@ -15,13 +15,13 @@ class Succession {
     Agreement& agreement;
     const Peers& peers;
     const Intake& intake;
-    Ledger& ledger;
-    const Roll& roll;
+    ProbeRuns& probe_runs;
+    const ProbeLiveness& liveness;
   };
   /// What to tell the administrator, once the charter is written.
   using Deeds = std::vector<std::string>;
 
-  /// `is_veteran` is as in witnesses.h.
+  /// `is_veteran` is as in confirmers.h.
   Succession(const Parts& parts, bool is_veteran);
 
   /// Null while no probe may report. Whatever is sent to a cluster that turns out to have gone back is lost.
@@ -45,7 +45,7 @@ class Succession {
   [[nodiscard]] std::vector<Claimant> strangers() const;
   [[nodiscard]] bool is_unused() const;
   [[nodiscard]] bool is_deserted() const;
-  [[nodiscard]] bool has_witnesses() const;
+  [[nodiscard]] bool has_confirmers() const;
   void note_former_cluster(Charter& charter) const;
   void set_floors_unasked();
   void give_up_slots_below_marks();

@@ -74,31 +74,31 @@ RangeSet close(const RangeSet& seconds, std::span<const LaneLife> lanes, FinalRa
 }
 
 /// When the shard began, by its first final second or by input that still waits. With no block left, nobody knows.
-Second first_second(const FinalRanges& final, std::span<const Stock> stocks, const Atlas& atlas) {
+Second first_second(const FinalRanges& final, std::span<const Stock> stocks, const NetworkTimeline& timeline) {
   RangeSet known = final.gained_since({});
   if (known.empty()) return second_of(earliest_slot);
   for (const Stock& stock : stocks) {
-    for (const auto& [site, slots] : stock.needed) known |= atlas.readers(slots, Reach::usual);
+    for (const auto& [site, slots] : stock.needed) known |= timeline.readers(slots, Reach::usual);
   }
   return known.hull().begin;
 }
 
 /// A later second cannot have been final, and is judged with the lost input as a gap. But a probe that is not heard may
 /// have lost later input than the others, and then a margin stands in for its word, unless etcd tells what was final.
-RangeSet seconds_gone_with(const RangeSet& lost_slots, const Atlas& atlas, const Aftermath& aftermath) {
+RangeSet seconds_gone_with(const RangeSet& lost_slots, const NetworkTimeline& timeline, const Aftermath& aftermath) {
   return aftermath.all_heard || !aftermath.span.empty() ? seconds_of(lost_slots)
-                                                        : atlas.readers(lost_slots, Reach::widest);
+                                                        : timeline.readers(lost_slots, Reach::widest);
 }
 
 /// Seconds that may have been final are closed, and so are those whose input is gone. The rest are judged as usual.
 /// Judging a lost second again could give other rows than a reader has had, and would stream them twice.
-store::WriteOff write_off_head(store::Hole hole, Second first, std::span<const LaneLife> lanes, const Atlas& atlas,
-                               const Aftermath& aftermath, FinalRanges& final) {
+store::WriteOff write_off_head(store::Hole hole, Second first, std::span<const LaneLife> lanes,
+                               const NetworkTimeline& timeline, const Aftermath& aftermath, FinalRanges& final) {
   const auto through_last_open = [&](const RangeSet& seconds) {
     const RangeSet open = open_among(seconds, lanes, final);
     return open.empty() || open.hull().end <= first ? RangeSet() : SlotRange{first, open.hull().end};
   };
-  const RangeSet gone = seconds_gone_with(aftermath.lost_slots, atlas, aftermath);
+  const RangeSet gone = seconds_gone_with(aftermath.lost_slots, timeline, aftermath);
   const RangeSet closing =
       aftermath.span.empty() ? through_last_open(gone) : aftermath.span | (through_last_open(gone) & gone);
   hole.seconds = close(closing, lanes, final, aftermath.unfinished);
@@ -107,7 +107,7 @@ store::WriteOff write_off_head(store::Hole hole, Second first, std::span<const L
 
 /// Closes what lies below the sent marks that are known. The charter names the rest of the lost time beyond the blocks
 /// that are kept, since a probe that is heard later may give some of it back.
-store::WriteOff write_off_skipped(store::Hole hole, std::span<const LaneLife> lanes, const Atlas& atlas,
+store::WriteOff write_off_skipped(store::Hole hole, std::span<const LaneLife> lanes, const NetworkTimeline& timeline,
                                   const LostTime& lost, FinalRanges& final) {
   Second sent_until = earliest_slot;
   for (const auto& [probe, floor] : lost.floors)
@@ -115,16 +115,16 @@ store::WriteOff write_off_skipped(store::Hole hole, std::span<const LaneLife> la
   // A network file that is lost may have had lanes here.
   if (lanes.empty()) hole.seconds.add({lost.kept_until, sent_until});
   for (const LaneLife& life : lanes) {
-    const BelowFloors below = atlas.below_floors(life.lane);
+    const BelowFloors below = timeline.below_floors(life.lane);
     hole.seconds |= open_among(below.all - below.unkept, {&life, 1}, final);
     hole.seconds |= close(below.sent, {&life, 1}, final);
   }
   return {std::move(hole), sent_until};
 }
 
-match::SegmentSet segments_in_any_era(const Atlas& atlas, config::Lane lane) {
+match::SegmentSet segments_in_any_era(const NetworkTimeline& timeline, config::Lane lane) {
   match::SegmentSet segments = 0;
-  for (const Era& era : atlas.eras()) {
+  for (const Era& era : timeline.eras()) {
     if (era.network->site(lane.low) != nullptr && era.network->site(lane.high) != nullptr)
       segments |= match::segments_of(*era.network, lane);
   }
@@ -132,15 +132,15 @@ match::SegmentSet segments_in_any_era(const Atlas& atlas, config::Lane lane) {
 }
 
 /// What the hole takes from each lane before `before`.
-std::vector<store::LostParts::Part> lost_parts(const store::Hole& hole, Second before, const Atlas& atlas, Shard shard,
-                                               const FinalRanges& kept) {
+std::vector<store::LostParts::Part> lost_parts(const store::Hole& hole, Second before, const NetworkTimeline& timeline,
+                                               Shard shard, const FinalRanges& kept) {
   const RangeSet seconds = hole.seconds & SlotRange{earliest_slot, before};
   using Part = store::LostParts::Part;
   std::vector<Part> parts;
-  for (const auto& [lane, life] : atlas.lanes(shard)) {
+  for (const auto& [lane, life] : timeline.lanes(shard)) {
     const RangeSet open = (seconds & life) - kept.seconds(lane);
     if (open.empty()) continue;
-    const match::SegmentSet existing = segments_in_any_era(atlas, lane);
+    const match::SegmentSet existing = segments_in_any_era(timeline, lane);
     const auto first = std::ssize(parts);
     for (unsigned bit = 1; bit <= match::all_segments; bit <<= 1) {
       const RangeSet own = open - kept.seconds(lane, bit);
@@ -154,14 +154,14 @@ std::vector<store::LostParts::Part> lost_parts(const store::Hole& hole, Second b
 
 /// Every later block carries the list, and in a large network the newest seconds that were kept are open in nearly all
 /// lanes. Those then count as lost in all.
-void narrow_down(const store::Hole& hole, const Atlas& atlas, Shard shard, const FinalRanges& kept,
+void narrow_down(const store::Hole& hole, const NetworkTimeline& timeline, Shard shard, const FinalRanges& kept,
                  store::LostParts& all) {
   constexpr size_t most_parts = 128;
   const RangeSet span = kept.gained_since({});
   const auto end_of = [](const RangeSet& seconds) { return seconds.empty() ? earliest_slot : seconds.hull().end; };
-  const bool are_few = lost_parts(hole, end_of(span), atlas, shard, kept).size() <= most_parts;
+  const bool are_few = lost_parts(hole, end_of(span), timeline, shard, kept).size() <= most_parts;
   const Second before = all.listed_before[hole.heights.begin] = end_of(are_few ? span : older_part_of(span));
-  std::ranges::move(lost_parts(hole, before, atlas, shard, kept), std::back_inserter(all.parts));
+  std::ranges::move(lost_parts(hole, before, timeline, shard, kept), std::back_inserter(all.parts));
 }
 
 FinalRanges final_in(const BlockHeader* header) {
@@ -178,11 +178,12 @@ RangeSet seconds_of(const RangeSet& slots) {
 
 bool is_skip(const results::Hash& hash) { return hash == results::Hash{} || hash == store::skip_after_a_fork; }
 
-RangeSet kept_seconds(const ShardRecords& records, std::span<const std::vector<Stock>> stocks, const Atlas& atlas) {
+RangeSet kept_seconds(const ShardRecords& records, std::span<const std::vector<Stock>> stocks,
+                      const NetworkTimeline& timeline) {
   RangeSet kept;
   for (Shard shard = 0; shard < shard_count; ++shard) {
     const FinalRanges final = final_in(newest_kept(records[shard].head, stocks[shard]));
-    if (!final.gained_since({}).empty()) kept.add({first_second(final, stocks[shard], atlas), final.end()});
+    if (!final.gained_since({}).empty()) kept.add({first_second(final, stocks[shard], timeline), final.end()});
   }
   return kept.hull();
 }
@@ -211,7 +212,7 @@ RangeSet span_at(const Head& head, std::span<const Stock> stocks) {
 }
 
 Result<std::optional<Bridge>> plan_bridge(Shard shard, const Head& head, std::span<const Stock> stocks, bool searched,
-                                          const Atlas& atlas, const Aftermath& aftermath) {
+                                          const NetworkTimeline& timeline, const Aftermath& aftermath) {
   if (head.height == 0) return std::nullopt;
   const BlockHeader* kept = newest_kept(head, stocks);
   auto final = kept != nullptr ? FinalRanges::decode(kept->final_ranges.view()) : FinalRanges();
@@ -225,11 +226,12 @@ Result<std::optional<Bridge>> plan_bridge(Shard shard, const Head& head, std::sp
     const store::Hole hole{heights, {}, kept != nullptr ? results::hash_of(*kept) : results::Hash{}};
     final->write_offs.push_back(
         is_skip(head.hash) && aftermath.lost_time != nullptr
-            ? write_off_skipped(hole, atlas.lanes(shard), atlas, *aftermath.lost_time, *final)
-            : write_off_head(hole, first_second(*final, stocks, atlas), atlas.lanes(shard), atlas, aftermath, *final));
+            ? write_off_skipped(hole, timeline.lanes(shard), timeline, *aftermath.lost_time, *final)
+            : write_off_head(hole, first_second(*final, stocks, timeline), timeline.lanes(shard), timeline, aftermath,
+                             *final));
     named = final->write_offs.back().hole.seconds;
     if (aftermath.level >= first_level_with_lost_parts)
-      narrow_down(final->write_offs.back().hole, atlas, shard, final_in(kept), final->lost_parts);
+      narrow_down(final->write_offs.back().hole, timeline, shard, final_in(kept), final->lost_parts);
   } else if (searched) {
     write_off_holes(*final, height, stocks, named);
   }

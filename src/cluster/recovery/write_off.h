@@ -38,7 +38,7 @@ struct Bridge {
 
 /// From the first second that any shard has made final or waits for, to the last that is final. Empty if none is.
 [[nodiscard]] RangeSet kept_seconds(const ShardRecords& records, std::span<const std::vector<Stock>> stocks,
-                                    const Atlas& atlas);
+                                    const NetworkTimeline& timeline);
 
 /// Those that any shard's chain has written off.
 [[nodiscard]] RangeSet seconds_written_off(std::span<const std::vector<Stock>> stocks);
@@ -55,6 +55,7 @@ struct Bridge {
 /// `stocks` come from every collector, and were taken after `head` was known. Holes below a head that is held are
 /// written off only if the replicas have `searched` for them. Nothing if the shard needs nothing.
 [[nodiscard]] Result<std::optional<Bridge>> plan_bridge(Shard shard, const Head& head, std::span<const Stock> stocks,
-                                                        bool searched, const Atlas& atlas, const Aftermath& aftermath);
+                                                        bool searched, const NetworkTimeline& timeline,
+                                                        const Aftermath& aftermath);
 
 }  // namespace sojourn::cluster

@@ -77,7 +77,7 @@ bool DiskTrust::has_all_that_was_saved(Shard shard) const {
     return peer->reachable && has(peer->shards & peer->condition.intact, shard);
   };
   const bool replicas_suffice =
-      std::cmp_greater_equal(std::ranges::count_if(peers_.all(), vouches) + 1, Quorum::witnesses);
+      std::cmp_greater_equal(std::ranges::count_if(peers_.all(), vouches) + 1, Quorum::confirmers);
   return std::ranges::all_of(peers_.all(), [&](const Peer* peer) {
     return (replicas_suffice && !has(peer->shards, shard)) || is_written_off(*peer, shard) || is_level(*peer, shard);
   });

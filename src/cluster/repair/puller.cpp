@@ -156,7 +156,7 @@ ShardSet Puller::behind_the_present() const {
 
 SlotRange Puller::live_slots() const {
   const Second now = second_of(slot_at(peers_.wall_now()));
-  const Era& era = agreement_.atlas()->era_at(now);
+  const Era& era = agreement_.timeline()->era_at(now);
   return {era.reach(now - live_seconds, Reach::usual).begin, first_slot_of(now + live_seconds)};
 }
 
@@ -207,11 +207,11 @@ Holdings Puller::lacking_from(const Peer& peer, ShardSet shards, const store::In
 }
 
 Puller::Needed Puller::needed_by_probe() const {
-  const Atlas& atlas = *agreement_.atlas();
-  const store::Needs needs = input_to_keep(atlas, intake_, chains_, peers_.wall_now());
+  const NetworkTimeline& timeline = *agreement_.timeline();
+  const store::Needs needs = input_to_keep(timeline, intake_, chains_, peers_.wall_now());
   Needed needed;
   for (const auto& [site, shards] : needs.by_site) {
-    for (const config::ProbeId probe : atlas.sites().at(site))
+    for (const config::ProbeId probe : timeline.sites().at(site))
       std::ranges::copy(shards, std::back_inserter(needed[probe]));
   }
   return needed;

@@ -74,7 +74,7 @@ Result<> check_that_it_reads(Disk& disk) {
 }
 
 bool holds_saved_data(const std::string& name) {
-  return name == memory_file || name == charter_file || name == Ledger::file_name || name.starts_with("input/") ||
+  return name == memory_file || name == charter_file || name == ProbeRuns::file_name || name.starts_with("input/") ||
          (name.starts_with("results/") && name.ends_with(".v1"));
 }
 
@@ -166,10 +166,10 @@ void DiskUpkeep::keep() {
 
   drop_moved_shards();
   auto needs = std::make_shared<const store::Needs>(
-      input_to_keep(*agreement.atlas(), the_.intake, the_.chains, the_.peers.wall_now()));
+      input_to_keep(*agreement.timeline(), the_.intake, the_.chains, the_.peers.wall_now()));
   const bool tidying = knows_its_shards();
   if (tidying) the_.intake.prune(needs->any);
-  if (tidying) the_.roll.note_waits(memory_.waits, memory_.running_for, needs->any);
+  if (tidying) the_.liveness.note_waits(memory_.waits, memory_.running_for, needs->any);
   for (Shard shard = 0; shard < shard_count; ++shard) memory_.records[shard] = agreement.records()[shard];
   memory_.intact = the_.roles.disk_trust().undoubted(memory_.intact) | the_.peers.condition().intact;
   memory_.losses_before = the_.roles.loss_mark().level_before();
@@ -231,7 +231,7 @@ void DiskUpkeep::keep() {
 void DiskUpkeep::forecast_room() {
   forecast_.note(the_.store.stored_bytes(), the_.store.room_until_filling(), the_.loop.steady_now());
   const std::optional<Nanos> full_in = the_.store.is_filling() ? 0ns : forecast_.full_in();
-  if (auto problem = full_in ? describe_filling(*full_in, the_.agreement, the_.roll) : std::nullopt)
+  if (auto problem = full_in ? describe_filling(*full_in, the_.agreement, the_.liveness) : std::nullopt)
     problems_.push_back(std::move(*problem));
 }
 
@@ -268,13 +268,13 @@ bool DiskUpkeep::knows_newest_charter() const {
 /// Expiry cannot be undone. A later version may still be taken back, or be in force already while this clock is behind,
 /// so each limit is the most generous of them.
 config::Retention DiskUpkeep::retention() const {
-  const Atlas& atlas = *the_.agreement.atlas();
-  const Era& era = atlas.era_at(second_of(slot_at(the_.peers.wall_now())));
+  const NetworkTimeline& timeline = *the_.agreement.timeline();
+  const Era& era = timeline.era_at(second_of(slot_at(the_.peers.wall_now())));
   config::Retention retention = era.network->retention;
   const auto raise_cap = [&](std::optional<uint64_t> bytes) {
     if (bytes.value_or(UINT64_MAX) > retention.disk_cap_bytes.value_or(UINT64_MAX)) retention.disk_cap_bytes = bytes;
   };
-  for (const Era& later : atlas.eras()) {
+  for (const Era& later : timeline.eras()) {
     if (later.version <= era.version) continue;
     for (const auto age :
          {&config::Retention::flow_seconds, &config::Retention::flow_minutes, &config::Retention::path_hours})
@@ -295,7 +295,7 @@ void DiskUpkeep::maintain_archive() {
   the_.loop.compute(
       Pool::disk,
       [this, now = the_.loop.steady_now(), passing_bytes = the_.store.stored_bytes() + the_.outboxes.spilled_bytes(),
-       retention = retention(), history = history_of(*the_.agreement.atlas()),
+       retention = retention(), history = history_of(*the_.agreement.timeline()),
        followed = each(the_.agreement.held() & ~the_.peers.condition().acting),
        budget = the_.roles.scheduler().budget_for_caches()] {
         the_.archive.limit_caches(budget);

@@ -15,7 +15,7 @@ struct Memory {
   ShardSet intact = 0;
   Second losses_before = earliest_slot;
   Nanos running_for{};
-  std::vector<Roll::Wait> waits;
+  std::vector<ProbeLiveness::Wait> waits;
 };
 
 struct Recalled {
@@ -53,7 +53,7 @@ class DiskUpkeep {
     Peers& peers;
     Intake& intake;
     Chains& chains;
-    Roll& roll;
+    ProbeLiveness& liveness;
     ShardRoles& roles;
     const Outboxes& outboxes;
   };

@@ -35,10 +35,11 @@ std::optional<Nanos> RoomForecast::full_in() const {
   return time < longest_absence ? std::optional(std::chrono::duration_cast<Nanos>(time)) : std::nullopt;
 }
 
-std::optional<std::string> describe_filling(Nanos full_in, const Agreement& agreement, const Roll& roll) {
+std::optional<std::string> describe_filling(Nanos full_in, const Agreement& agreement, const ProbeLiveness& liveness) {
   std::vector<std::string> silent;
-  for (const config::Probe& probe : agreement.atlas()->newest()->probes) {
-    if (roll.silence_of(probe.id) > forecast_span && !roll.retired_since(probe.id)) silent.push_back(probe.name);
+  for (const config::Probe& probe : agreement.timeline()->newest()->probes) {
+    if (liveness.silence_of(probe.id) > forecast_span && !liveness.retired_since(probe.id))
+      silent.push_back(probe.name);
   }
   if (silent.empty() && agreement.can_commit()) return std::nullopt;
   const std::string start =

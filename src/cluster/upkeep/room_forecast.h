@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "cluster/input/roll.h"
+#include "cluster/input/probe_liveness.h"
 
 namespace sojourn::cluster {
 
@@ -25,6 +25,7 @@ class RoomForecast {
 };
 
 /// A problem for the status, if the disk will be full before the wait for a silent probe, or for etcd, would end.
-[[nodiscard]] std::optional<std::string> describe_filling(Nanos full_in, const Agreement& agreement, const Roll& roll);
+[[nodiscard]] std::optional<std::string> describe_filling(Nanos full_in, const Agreement& agreement,
+                                                          const ProbeLiveness& liveness);
 
 }  // namespace sojourn::cluster

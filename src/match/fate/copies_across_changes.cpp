@@ -72,7 +72,7 @@ void doubt_orphaned_copies(const Window& window, std::span<const Blindness> span
           frames_at(window, sent.node, *packet.group).count >= whole)
         continue;
       packet = {.sent = packet.sent, .group = packet.group, .count = packet.count, .is_repeat = true};
-      packet.give_up(span.reason, span.nodes);
+      packet.mark_unknown(span.reason, span.nodes);
     }
   }
 }

@@ -1,5 +1,5 @@
 // A probe changes its settings at one instant. If its tap's copies trail their packets, a copy just after that has no
-// record of its original: that was kept under another digest, or not at all (journal/bugs/porter-11.md).
+// record of its original: that was kept under another digest, or not at all (journal/bugs/fixed/porter-11.md).
 #pragma once
 
 #include "match/fate/packet.h"

@@ -6,7 +6,7 @@
 #include "match/fate/fragment_counts.h"
 #include "match/fate/fragments.h"
 #include "match/fate/lone.h"
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 #include "match/fate/thinned_by_id.h"
 #include "match/fate/twins/bystanders.h"
 #include "match/fate/twins/twins.h"
@@ -92,7 +92,7 @@ class Follower {
                                packet.group->within(window_.from - 1, window_.slots).empty();
       if (!is_in_wan && !was_doubled && !left_by_several_carriers(*packet.group)) continue;
       packet.arrival = nullptr;
-      if (!is_timed) packet.give_up(span->reason, span->nodes);
+      if (!is_timed) packet.mark_unknown(span->reason, span->nodes);
     }
   }
 
@@ -261,7 +261,7 @@ class Follower {
         const bool overruled = share.fate || (share.may_have_strayed && packet.fate == Fate::missing);
         if (const NodeSet leaky =
                 packet.fate == Fate::missing && !overruled ? passed_unseen_at(share, *packet.sent) : 0)
-          packet.give_up(Reason::inconclusive, leaky);
+          packet.mark_unknown(Reason::inconclusive, leaky);
         if (packet.fate == Fate::pending || !overruled) continue;
         packet = {.sent = packet.sent,
                   .group = packet.group,
@@ -269,8 +269,8 @@ class Follower {
                   .fate = share.fate.value_or(Fate::unknown),
                   .is_repeat = packet.is_repeat,
                   .blamed = only(packet.sent->node)};
-        if (!share.fate && share.hidden_by) packet.give_up(share.hidden_by->reason, share.hidden_by->nodes);
-        if (share.copy_missed_by) packet.give_up(share.copy_missed_by->reason, share.copy_missed_by->nodes);
+        if (!share.fate && share.hidden_by) packet.mark_unknown(share.hidden_by->reason, share.hidden_by->nodes);
+        if (share.copy_missed_by) packet.mark_unknown(share.copy_missed_by->reason, share.copy_missed_by->nodes);
       }
     }
   }

@@ -2,7 +2,7 @@
 
 #include "batch/copy_habit.h"
 #include "batch/reassembly.h"
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 #include "packet/fragment_finder.h"
 
 namespace sojourn::match {
@@ -169,7 +169,7 @@ void Fragments::excuse_torn_in_the_wan(Packet& packet) {
   const Scope scope{packet.probes, packet.sent->at() + window_.loss_wait + window_.slack};
   const std::optional<Pieces> entered = pieces_of(window_.from, *packet.group, *packet.sent, scope);
   if (entered && std::ranges::any_of(*entered, packet::is_tunnels_cut, &batch::Piece::end))
-    packet.give_up(Reason::inconclusive, only(packet.sent->node));
+    packet.mark_unknown(Reason::inconclusive, only(packet.sent->node));
 }
 
 const Spells& Fragments::near_blind() {
@@ -184,19 +184,19 @@ void Fragments::doubt_torn_entry(Packet& packet) {
   if (packet.arrival == nullptr) return;
   const std::optional<Pieces> entered = pieces_of(window_.from, *packet.group, *packet.sent, scope);
   if (!entered || !pieces_of(window_.to, *packet.group, *packet.arrival, scope)) return;
-  const auto give_up = [&](Reason reason, NodeSet nodes) {
+  const auto mark_unknown = [&](Reason reason, NodeSet nodes) {
     packet.arrival = nullptr;
     packet.to = 0;
-    packet.give_up(reason, nodes);
+    packet.mark_unknown(reason, nodes);
   };
-  if (batch::is_cut_off(*entered)) return give_up(Reason::frames_cut_short, only(packet.sent->node));
+  if (batch::is_cut_off(*entered)) return mark_unknown(Reason::frames_cut_short, only(packet.sent->node));
   if (may_be_scattered(window_.from, *entered, packet.probes & ~only(packet.sent->node), packet.sent->slot))
-    return give_up(Reason::inconclusive, only(packet.sent->node));
+    return mark_unknown(Reason::inconclusive, only(packet.sent->node));
   if (const Blindness* span = near_blind().find(sent - copy_spacing, sent + copy_spacing))
-    return give_up(span->reason, span->nodes);
+    return mark_unknown(span->reason, span->nodes);
   for (const Block& block : track_.blocks(window_.from, window_.slots)) {
     if (block.evidence.omits_pieces && block.node != packet.sent->node && (packet.probes & only(block.node)) != 0)
-      return give_up(Reason::over_budget, only(block.node));
+      return mark_unknown(Reason::over_budget, only(block.node));
   }
 }
 
@@ -238,19 +238,19 @@ void Fragments::judge(Packet& packet, Patience& patience) {
   packet.to = 0;
   packet.fate = Fate::missing;
   const NodeSet far = window_.route.stages[window_.to];
-  if (best == Arrival::mixed) packet.give_up(Reason::identical_packets, only(packet.sent->node));
-  if (best == Arrival::cut_off) packet.give_up(Reason::frames_cut_short, far);
-  if (best == Arrival::unclear) packet.give_up(Reason::over_budget, far);
-  if (best == Arrival::scattered) packet.give_up(Reason::inconclusive, far);
+  if (best == Arrival::mixed) packet.mark_unknown(Reason::identical_packets, only(packet.sent->node));
+  if (best == Arrival::cut_off) packet.mark_unknown(Reason::frames_cut_short, far);
+  if (best == Arrival::unclear) packet.mark_unknown(Reason::over_budget, far);
+  if (best == Arrival::scattered) packet.mark_unknown(Reason::inconclusive, far);
   // Another copy may have entered unseen, with no more than it brought.
   const Time sent = packet.sent->at();
   const bool has_copies = arrivals.size() > 1 || (!arrivals.empty() && arrivals[0].copies > packet.sent->copies);
   if (const Blindness* span = has_copies ? near_blind().find(sent - usual_longest_delay, sent + usual_longest_delay,
                                                              packet.probes & ~only(packet.sent->node))
                                          : nullptr)
-    packet.give_up(span->reason, span->nodes);
+    packet.mark_unknown(span->reason, span->nodes);
   // The rest may have been lost beyond the far stage.
-  if (at_far == Arrival::none) packet.give_up(Reason::tap_missed_packets, far);
+  if (at_far == Arrival::none) packet.mark_unknown(Reason::tap_missed_packets, far);
   patience.await_deadline(packet);
 }
 

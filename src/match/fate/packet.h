@@ -54,7 +54,7 @@ struct Packet {
   NodeSet blamed = 0;                         ///< If unknown.
   std::optional<int32_t> delay_us;
 
-  void give_up(Reason why, NodeSet whose) {
+  void mark_unknown(Reason why, NodeSet whose) {
     fate = Fate::unknown;
     reason = why;
     blamed = whose;

@@ -38,7 +38,7 @@ void doubt_those_thinned_by_id(const Window& window, const Shedding& shedding, s
     if (!shedding.goes_by_id(group, *packet.sent) || shedding.bits_of(group, *packet.sent) == 0) continue;
     if (shedding.is_thinned_unlike(group, *packet.sent, window.to)) {
       // A probe that has not seen the core repeat thins by that core.
-      packet.give_up(Reason::over_budget, far);
+      packet.mark_unknown(Reason::over_budget, far);
       continue;
     }
     // Beyond a device that gives new IDs, other datagrams are kept.
@@ -47,7 +47,7 @@ void doubt_those_thinned_by_id(const Window& window, const Shedding& shedding, s
         arrivals->last_slots.find(packet::core_of(window.route.track->groups().digest_of(group, *packet.sent)));
     if (last != arrivals->last_slots.end() && last->second >= packet.sent->slot &&
         !arrivals->crossing.contains(group.flow))
-      packet.give_up(Reason::inconclusive, far);
+      packet.mark_unknown(Reason::inconclusive, far);
   }
 }
 

@@ -3,7 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cmath>
 
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 #include "match/fate/spells.h"
 #include "match/fate/twins/leaks.h"
 #include "match/input/own_traffic.h"

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 
 namespace sojourn::match {
 
@@ -31,7 +31,7 @@ void UnseenDepartures::doubt(std::span<Packet> packets) const {
       if (blind_beside(starts_there ? *packet.sent : *packet.arrival) != nullptr) packet.arrival = nullptr;
     } else if (starts_there && packet.fate == Fate::missing &&
                !packet.group->within(window_.to, window_.slots).empty()) {
-      if (const Blindness* span = blind_beside(*packet.sent)) packet.give_up(span->reason, span->nodes);
+      if (const Blindness* span = blind_beside(*packet.sent)) packet.mark_unknown(span->reason, span->nodes);
     }
   }
 }

@@ -1,5 +1,5 @@
 // While one of the source's hand-offs is blind, the first copy of a packet that takes several carriers may leave
-// unseen. `egress` would then be timed to a later copy, and `end_to_end` from one (journal/bugs/thatcher-8.md).
+// unseen. `egress` would then be timed to a later copy, and `end_to_end` from one (journal/bugs/fixed/thatcher-8.md).
 #pragma once
 
 #include "match/fate/packet.h"

@@ -65,7 +65,7 @@ void doubt(Packet& packet, bool fare_alike) {
   packet.duplicates = std::min<uint32_t>(packet.duplicates, packet.sent->copies);
   if (fare_alike || (packet.fate != Fate::delivered && packet.fate != Fate::lost)) return;
   packet.later_fragments = packet.lost_fragments = 0;
-  packet.give_up(Reason::identical_packets, only(packet.sent->node));
+  packet.mark_unknown(Reason::identical_packets, only(packet.sent->node));
 }
 
 }  // namespace

@@ -12,7 +12,7 @@ void DatagramFollower::follow(const Burst& burst, const Journey& journey, const 
     const bool turns_round = !part.empty() && part.back().node() == visit.node() && has_arrived_torn;
     const bool is_torn = !part.empty() && !turns_round && route_.on_the_way.contains(visit.node()) &&
                          book_.later_fragments(visit) < book_.later_fragments(part.back()) && itinerary_.is_torn(visit);
-    if (turns_round) unsure.give_up(Reason::inconclusive, only(visit.node()));
+    if (turns_round) unsure.mark_unknown(Reason::inconclusive, only(visit.node()));
     if (is_torn || turns_round) book_.add_steps(burst, std::exchange(part, {}), unsure.blamed != 0 ? &unsure : &ruling);
     is_placed |= is_torn;
     part.push_back(visit);

@@ -194,7 +194,7 @@ void GroupFollower::follow_torn(const OwnCopy& copy, Journey journey) {
   if (!copy.burst.arrived.empty()) journey.pop_back();
   if (journey.empty()) return;
   Packet unsure;
-  unsure.give_up(Reason::inconclusive, only(journey.back().node()));
+  unsure.mark_unknown(Reason::inconclusive, only(journey.back().node()));
   datagrams_.follow(copy.burst, journey, copy.ruling.value_or(unsure));
 }
 

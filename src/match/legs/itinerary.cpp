@@ -3,7 +3,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "match/fate/lone.h"
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 #include "match/fate/twins/onward.h"
 #include "match/legs/copies.h"
 #include "match/legs/flaps.h"

@@ -26,7 +26,7 @@ Route as_one_step(const Route& route) {
 class LegJudge {
  public:
   LegJudge(const Route& route, Second second, NodeSet absent, bool provisional, Progress& progress,
-           WitnessMemo& witnesses, SlotRange& review_seconds)
+           CrossingMemo& witnesses, SlotRange& review_seconds)
       : whole_route_(route),
         second_(second),
         absent_(absent),
@@ -83,7 +83,7 @@ class LegJudge {
     if (whole_route_.outcomes->contains(second)) return;
     translations_.reset();
     Progress progress;
-    WitnessMemo memo;
+    CrossingMemo memo;
     std::vector<FlowKey> keys;
     FlowIndex flows(*whole_route_.track, keys);
     const NodeSet unreviewed = std::exchange(whole_route_.unreviewed, 0);
@@ -215,7 +215,7 @@ class LegJudge {
   NodeSet absent_;
   bool provisional_;
   Progress& progress_;
-  WitnessMemo& memo_;
+  CrossingMemo& memo_;
   SlotRange& review_seconds_;
   std::vector<std::pair<config::ProbeId, Slot>> awaited_;  // By `wan`.
   Route route_;
@@ -230,7 +230,7 @@ class LegJudge {
 }  // namespace
 
 std::array<SegmentJudgement, 2> judge_legs(const Route& route, Second second, NodeSet absent, bool provisional,
-                                           Progress& progress, WitnessMemo& witnesses, FlowIndex& flows,
+                                           Progress& progress, CrossingMemo& witnesses, FlowIndex& flows,
                                            std::vector<std::pair<config::ProbeId, Slot>> wan_awaits,
                                            SlotRange& review_seconds) {
   const Idleness idleness = route.on_the_way != 0 ? idleness_of(route, second) : Idleness();

@@ -1,6 +1,6 @@
 #include "match/legs/renamed.h"
 
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 #include "match/input/lookalikes.h"
 #include "match/input/translation.h"
 #include "match/legs/hop_limits.h"
@@ -136,7 +136,7 @@ void RenamedOnTheWay::doubt_unruled_losses(std::vector<Packet>& packets) const {
                                  [](const Ruling& ruling) { return ruling.packet.fate == Fate::lost; });
     };
     if (std::ranges::any_of(*route_.outcomes, lost_it)) continue;
-    packet.give_up(Reason::inconclusive, only(packet.sent->node));
+    packet.mark_unknown(Reason::inconclusive, only(packet.sent->node));
     packet.later_fragments = 0;
   }
 }

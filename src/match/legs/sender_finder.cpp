@@ -42,7 +42,7 @@ void SenderFinder::doubt_stand_ins(const Burst& burst, RuledSenders& senders) {
   if (!burst.has_twins || std::cmp_less_equal(std::ranges::count_if(senders, is_delivered), frames_in(burst.arrived)))
     return;
   for (RuledSender& one : senders) {
-    if (is_delivered(one) && one.ruling.stands_in) one.ruling.give_up(Reason::identical_packets, one.sent.nodes);
+    if (is_delivered(one) && one.ruling.stands_in) one.ruling.mark_unknown(Reason::identical_packets, one.sent.nodes);
   }
 }
 

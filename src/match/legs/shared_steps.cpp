@@ -1,6 +1,6 @@
 #include "match/legs/shared_steps.h"
 
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 
 namespace sojourn::match {
 

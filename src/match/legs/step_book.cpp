@@ -9,7 +9,7 @@ void StepBook::add_twin(const Burst& burst, const Visit& from, uint32_t count, b
   if (!is_own(from)) return;
   Packet& packet = packets_of(from).emplace_back(
       Packet{.sent = from.seen, .group = burst.group, .count = count, .fate = Fate::delivered, .is_repeat = is_repeat});
-  if (is_repeat || !is_delivered) packet.give_up(burst.why_not_one_packet(), only(from.node()));
+  if (is_repeat || !is_delivered) packet.mark_unknown(burst.why_not_one_packet(), only(from.node()));
 }
 
 void StepBook::add_doubt(const Burst& burst, const Visit& from, const Blindness& why, bool is_repeat,
@@ -17,7 +17,7 @@ void StepBook::add_doubt(const Burst& burst, const Visit& from, const Blindness&
   if (!is_own(from)) return;
   Packet& packet =
       packets_of(from).emplace_back(Packet{.sent = from.seen, .group = burst.group, .is_repeat = is_repeat});
-  packet.give_up(why.reason, why.nodes);
+  packet.mark_unknown(why.reason, why.nodes);
   // More input could yet change the ways.
   const Time deadline = deadline_of(window_, from.at());
   await(packet, burst.arrived.empty() ? deadline : std::clamp(burst.arrived.back().at(), from.at(), deadline));
@@ -77,7 +77,7 @@ Blindness StepBook::why_it_may_miss(const Visit& from) const {
 void StepBook::add_to_both_segments(const Burst& burst, const Visit& from, const Blindness& why, uint32_t count) {
   if (!is_own(from)) return;
   Packet packet{.sent = from.seen, .group = burst.group, .count = count, .is_repeat = true};
-  packet.give_up(why.reason, why.nodes);
+  packet.mark_unknown(why.reason, why.nodes);
   for (Followed& followed : steps_.by_role) followed.packets.push_back(packet);
 }
 
@@ -132,14 +132,14 @@ void StepBook::doubt_a_direct_leg(Packet& packet) const {
   packet.arrival = nullptr;
   packet.to = 0;
   packet.seen_later = true;
-  if (packet.fate == Fate::borderline) packet.give_up(Reason::inconclusive, between);
+  if (packet.fate == Fate::borderline) packet.mark_unknown(Reason::inconclusive, between);
 }
 
 /// With some of its sightings left out, neither a packet's loss nor its delay can be put on one step.
 void StepBook::doubt_own_traffic(Packet& packet) const {
   if (packet.fate == Fate::pending || !itinerary_.is_disputed(packet.group->flow)) return;
   packet = {.sent = packet.sent, .group = packet.group, .count = packet.count, .is_repeat = packet.is_repeat};
-  packet.give_up(Reason::settings_differ, only(packet.sent->node));
+  packet.mark_unknown(Reason::settings_differ, only(packet.sent->node));
 }
 
 void StepBook::decide(const Missing& missing) {
@@ -155,9 +155,9 @@ void StepBook::decide(const Missing& missing) {
   if (ruled == Fate::pending) {
     packet.fate = Fate::pending;
   } else if (const Blindness* blind = itinerary_.blindness().find(since, until, next)) {
-    packet.give_up(blind->reason, blind->nodes);
+    packet.mark_unknown(blind->reason, blind->nodes);
   } else if (const NodeSet leaky = next & route_.on_the_way & (itinerary_.leaky() | noticed())) {
-    packet.give_up(Reason::tap_missed_packets, leaky);
+    packet.mark_unknown(Reason::tap_missed_packets, leaky);
   } else if (ruled == Fate::lost) {
     packet.fate = Fate::lost;
     packet.lost_fragments = missing.ruling->lost_fragments;
@@ -171,18 +171,18 @@ void StepBook::decide(const Missing& missing) {
     };
     if (const Blindness* blind = itinerary_.ends_blind()[1].find(since, until, hides_it)) {
       packet.lost_fragments = 0;
-      packet.give_up(blind->reason, blind->nodes);
+      packet.mark_unknown(blind->reason, blind->nodes);
     }
   }
   if (packet.fate == Fate::lost && (next & route_.on_the_way) != 0) {
     if (const NodeSet leaky = next & route_.on_the_way & suspected()) {
       packet.lost_fragments = 0;
-      packet.give_up(Reason::inconclusive, leaky);
+      packet.mark_unknown(Reason::inconclusive, leaky);
     }
   }
   if (packet.fate == Fate::lost && from.role == Role::comes && !has_a_tapped_exit(from.node())) {
     packet.lost_fragments = 0;
-    packet.give_up(Reason::inconclusive, only(from.node()));
+    packet.mark_unknown(Reason::inconclusive, only(from.node()));
   }
   if (packet.fate != Fate::lost) packet.later_fragments = 0;
 }
@@ -204,9 +204,9 @@ void StepBook::decide_without_wan(Packet& packet, const Missing& missing, NodeSe
       missing.ruling ? destination_blind.find(wait.least, wait.most, missing.ruling->blamed)
                      : source_blind.find(wait.least - window_.loss_wait, missing.from.at() + window_.slack);
   if (const Blindness* blind = destination_blind.find(wait.least, wait.most, next))
-    return packet.give_up(blind->reason, blind->nodes);
+    return packet.mark_unknown(blind->reason, blind->nodes);
   if (!window_.run_alike(next | only(missing.from.node()), window_.slots))
-    return packet.give_up(Reason::settings_differ, next);
+    return packet.mark_unknown(Reason::settings_differ, next);
   // It left in an earlier second, whose `wan` was compared at a lower rate.
   const auto left = packet.group->within(route_.departure_stage(), window_.slots);
   const bool was_thinned = !missing.ruling && route_.through->groups().find(packet.group->key) != packet.group &&
@@ -235,18 +235,18 @@ void StepBook::decide_without_wan(Packet& packet, const Missing& missing, NodeSe
     packet.fate = packet.seen_later ? Fate::delivered : Fate::lost;
   } else if (missing.ruling && missing.ruling->fate == Fate::unknown) {
     const Reason reason = missing.ruling->reason;
-    packet.give_up(reason, missing.ruling->blamed);
+    packet.mark_unknown(reason, missing.ruling->blamed);
     // Its host may be at this hub, so that it began no transit.
     const bool may_have_moved =
         (reason == Reason::address_moved || reason == Reason::inconclusive || reason == Reason::unlisted_tunnel) &&
         missing.from.role == Role::comes && !itinerary_.was_to_cross(packet.group->flow, {missing.from});
     packet.is_repeat |= missing.ruling->is_repeat || may_have_moved;
   } else if (end_blind != nullptr && !missing.ruling) {
-    packet.give_up(end_blind->reason, end_blind->nodes);
+    packet.mark_unknown(end_blind->reason, end_blind->nodes);
   } else {
     const bool is_over_budget = was_thinned && !missing.is_spare;
-    packet.give_up(is_over_budget ? Reason::over_budget : Reason::inconclusive,
-                   next != 0 ? next : only(missing.from.node()));
+    packet.mark_unknown(is_over_budget ? Reason::over_budget : Reason::inconclusive,
+                        next != 0 ? next : only(missing.from.node()));
   }
 }
 

@@ -1,6 +1,6 @@
 #include "match/legs/steps.h"
 
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 #include "match/legs/copies.h"
 #include "match/legs/group_steps.h"
 #include "match/legs/overhearing.h"
@@ -212,12 +212,12 @@ class StepFollower {
     if (!is_early && route_.arrivals().contains(journey.back().node())) return std::nullopt;
     Packet unsure;
     if (const Blindness* blind = hiding_a_twin(journey[0], journey[1])) {
-      unsure.give_up(blind->reason, blind->nodes);
+      unsure.mark_unknown(blind->reason, blind->nodes);
     } else if (doubts_the_source(burst, ruling) && !burst.arrived.empty() &&
                itinerary_.is_unusual(journey[0], journey[1])) {
-      unsure.give_up(ruling.reason, ruling.blamed);
+      unsure.mark_unknown(ruling.reason, ruling.blamed);
     } else if (is_early && itinerary_.is_an_earlier_twin(*journey[1].seen, *journey[0].seen)) {
-      unsure.give_up(Reason::inconclusive, journey[0].nodes);
+      unsure.mark_unknown(Reason::inconclusive, journey[0].nodes);
     } else {
       return std::nullopt;
     }
@@ -282,7 +282,7 @@ class StepFollower {
     }
     if (ruling.fate == Fate::lost && may_end_with_a_taps_copy(burst, journey)) {
       Packet unsure;
-      unsure.give_up(Reason::inconclusive, only(journey.back().node()));
+      unsure.mark_unknown(Reason::inconclusive, only(journey.back().node()));
       book_.add_twin(burst, journey.back(), 1, true, false);
       journey.pop_back();
       return book_.add_steps(burst, journey, &unsure);
@@ -312,7 +312,7 @@ class StepFollower {
     const Blindness* blind = packet.arrival != nullptr ? hiding_a_twin(from, journey.back()) : nullptr;
     if (blind == nullptr || !itinerary_.may_come_direct(journey.back())) return;
     packet = {.sent = packet.sent, .group = packet.group};
-    packet.give_up(blind->reason, blind->nodes);
+    packet.mark_unknown(blind->reason, blind->nodes);
   }
 
   /// False unless it is one packet with a copy on each of several carriers, and all its sightings fit that.
@@ -358,7 +358,8 @@ class StepFollower {
         book_.add_step(burst, step.from, step.end == seen ? &step.to : nullptr,
                        step.end == missing ? &ruling : &got_across);
       }
-      if (step.end == unclear) book_.packets_of(step.from).back().give_up(Reason::identical_packets, step.from.nodes);
+      if (step.end == unclear)
+        book_.packets_of(step.from).back().mark_unknown(Reason::identical_packets, step.from.nodes);
     }
     return true;
   }
@@ -490,7 +491,7 @@ class StepFollower {
       book_.add_twin(burst, journey[journey.size() - 2], 1, false, false);
     } else if (is_torn) {
       Packet unsure;
-      unsure.give_up(Reason::inconclusive, only(journey.back().node()));
+      unsure.mark_unknown(Reason::inconclusive, only(journey.back().node()));
       datagrams_.follow(burst, journey, unsure);
     } else if (book_unicast(book_, itinerary_, burst, journey, nullptr)) {
       doubt_the_arrival(journey);

@@ -1,6 +1,6 @@
 #include "match/legs/twin_steps.h"
 
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 #include "match/fate/twins/habits.h"
 #include "match/legs/unicast_steps.h"
 

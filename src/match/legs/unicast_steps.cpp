@@ -63,7 +63,7 @@ void book_a_doubtful_exit(StepBook& book, const Route& route, const Burst& burst
   const Blindness why{.reason = Reason::inconclusive, .nodes = only(last.node())};
   const bool came = !is_a_lone_visit(route, journey, last);
   Packet unsure;
-  unsure.give_up(why.reason, why.nodes);
+  unsure.mark_unknown(why.reason, why.nodes);
   book.add_steps(burst, {journey.begin(), journey.end() - 1}, came ? &unsure : &got_across);
   came ? book.add_doubt(burst, last, why, true, nullptr) : book.add_to_both_segments(burst, last, why);
 }

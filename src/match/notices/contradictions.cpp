@@ -7,8 +7,8 @@
 
 #include "clock/lies.h"
 #include "match/fate/loss/clock_agreement.h"
-#include "match/fate/loss/ledger.h"
 #include "match/fate/loss/outside.h"
+#include "match/fate/loss/packet_balance.h"
 #include "match/matcher.h"
 #include "match/rows/timing.h"
 

@@ -10,7 +10,7 @@
 #include "clock/site_memo.h"
 #include "match/fate/lone.h"
 #include "match/fate/loss/clock_agreement.h"
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 #include "match/input/affinity.h"
 #include "match/input/translation.h"
 #include "match/legs/hop_limits.h"

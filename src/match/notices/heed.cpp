@@ -89,25 +89,25 @@ void drop_idle_probations(const Window& window, Stage stage, TapDoubts& doubts) 
 }
 
 /// Ordinary loss takes the last packets of flows no more often than the others.
-bool loss_takes_whole_flows(const Ledger& ledger) {
+bool loss_takes_whole_flows(const PacketBalance& balance) {
   const size_t flows =
-      std::ranges::count_if(ledger.accounts(), [](const Account& one) { return !one.trail.matched.empty(); });
+      std::ranges::count_if(balance.accounts(), [](const Account& one) { return !one.trail.matched.empty(); });
   const size_t followed = std::ranges::count_if(
-      ledger.missing(), [](const Loose& one) { return one.account->trail.matched_after(one.at); });
-  const double odds = static_cast<double>(followed + 1) / static_cast<double>(ledger.matched() - flows + 2);
-  return singles_out_flows(ledger.missing().size() - followed, flows, odds);
+      balance.missing(), [](const Unmatched& one) { return one.account->trail.matched_after(one.at); });
+  const double odds = static_cast<double>(followed + 1) / static_cast<double>(balance.matched() - flows + 2);
+  return singles_out_flows(balance.missing().size() - followed, flows, odds);
 }
 
 /// Says of each missing packet whether a doubt concerns it.
 class Hearing {
  public:
-  Hearing(const Window& window, Ledger& ledger, TapDoubts doubts)
+  Hearing(const Window& window, PacketBalance& balance, TapDoubts doubts)
       : window_(window),
-        ledger_(ledger),
+        balance_(balance),
         doubts_(std::move(doubts)),
-        takes_whole_flows_(loss_takes_whole_flows(ledger)) {
-    const double share_missing = ledger.share_missing(like_numbers);
-    const bool is_outage = is_in_an_outage(window, ledger);
+        takes_whole_flows_(loss_takes_whole_flows(balance)) {
+    const double share_missing = balance.share_missing(like_numbers);
+    const bool is_outage = is_in_an_outage(window, balance);
     for (const auto& [doubt, nodes] : doubts_) {
       // A tap that once missed some packets would still see others.
       if (!is_of_misses(doubt) || (batch::is_of_an_uncleared_tap(doubt) && is_outage)) continue;
@@ -131,11 +131,11 @@ class Hearing {
     const Time sent = packet.sent->at();
     if (is_elsewhere(flow.dst, sent)) {
       const Reason reason = reached_in_disguise_.contains(flow.dst) ? Reason::inconclusive : Reason::address_moved;
-      return packet.give_up(reason, window_.route.stages[window_.to]);
+      return packet.mark_unknown(reason, window_.route.stages[window_.to]);
     }
-    if (caught_ != 0) return packet.give_up(Reason::tap_missed_packets, caught_);
+    if (caught_ != 0) return packet.mark_unknown(Reason::tap_missed_packets, caught_);
     const NodeSet doubted = suspected_ | lacking_its_flow(packet);
-    if (doubted != 0) packet.give_up(Reason::inconclusive, doubted);
+    if (doubted != 0) packet.mark_unknown(Reason::inconclusive, doubted);
   }
 
  private:
@@ -171,7 +171,7 @@ class Hearing {
   }
 
   [[nodiscard]] NodeSet lacking_its_flow(const Packet& packet) {
-    const Trail& trail = ledger_.account_of(packet.group->flow).trail;
+    const Trail& trail = balance_.account_of(packet.group->flow).trail;
     const Time sent = packet.sent->at();
     if (trail.matched_before(sent) && trail.matched_after(sent)) return 0;
     return lacking_a_trait_of(window_.route.track->flow(packet.group->flow), sent) | lacking_flows(0);
@@ -189,17 +189,17 @@ class Hearing {
 
   void follow_named_hosts() {
     const auto is_unnamed = [&](const Account& one) { return one.has_addresses && name_of(one.flow.dst) == 0; };
-    for (const Account& account : ledger_.accounts()) {
+    for (const Account& account : balance_.accounts()) {
       if (account.has_addresses && !account.trail.matched.empty())
         crossings_[name_of(account.flow.dst)].include(account.trail);
       if (is_unnamed(account)) std::ranges::copy(account.trail.matched, std::back_inserter(others_matched_));
     }
     std::ranges::sort(others_matched_);
-    std::ranges::copy_if(ledger_.missing(), std::back_inserter(others_missing_),
-                         [&](const Loose& one) { return is_unnamed(*one.account); });
+    std::ranges::copy_if(balance_.missing(), std::back_inserter(others_missing_),
+                         [&](const Unmatched& one) { return is_unnamed(*one.account); });
     // If named packets arrive all along, the third site only forwards them. If they arrive as strangers, it is their
     // sender that has moved there.
-    are_delivered_ = std::ranges::any_of(ledger_.strangers(), [&](const Loose& one) {
+    are_delivered_ = std::ranges::any_of(balance_.strangers(), [&](const Unmatched& one) {
       return one.account->has_addresses && one.hidden_by == nullptr && name_of(one.account->flow.dst) != 0;
     });
     are_delivered_ |= std::ranges::any_of(crossings_, [&](const auto& named) {
@@ -222,7 +222,7 @@ class Hearing {
   }
 
   const Window& window_;
-  Ledger& ledger_;
+  PacketBalance& balance_;
   TapDoubts doubts_;
   bool takes_whole_flows_;
   NodeSet caught_ = 0;
@@ -230,7 +230,7 @@ class Hearing {
   std::optional<SeenTraits> seen_;
   std::map<batch::Trait, Crossings> crossings_;  // By name_of() their destination.
   std::vector<Time> others_matched_;             // Of the packets for hosts that are not named, in order.
-  std::vector<Loose> others_missing_;
+  std::vector<Unmatched> others_missing_;
   std::set<Address> reached_in_disguise_;
   bool are_delivered_ = false;  // The packets that a third site names.
 };
@@ -249,7 +249,7 @@ void excuse_wrong_sources(Window& window, std::span<Packet> packets) {
   const NodeSet wrong = wrong_sources(window, window.loss_wait / 2, far | unproved);
   for (Packet& packet : packets) {
     const NodeSet blamed = wrong & (far | only(packet.sent->node));
-    if (blamed != 0 && is_lost(packet)) packet.give_up(Reason::clock_uncertain, blamed);
+    if (blamed != 0 && is_lost(packet)) packet.mark_unknown(Reason::clock_uncertain, blamed);
   }
 }
 
@@ -433,7 +433,8 @@ void blame_wrong_sources(Window& window, std::span<Blindness> blind, std::span<P
   }
   excuse_wrong_sources(window, packets);
   for (Packet& packet : packets) {
-    if (packet.fate == Fate::lost && is_unknown()) packet.give_up(Reason::inconclusive, window.route.stages[window.to]);
+    if (packet.fate == Fate::lost && is_unknown())
+      packet.mark_unknown(Reason::inconclusive, window.route.stages[window.to]);
   }
 }
 
@@ -456,7 +457,7 @@ std::vector<batch::TunnelUser> noticed_tunnel_users(Window& window) {
   return users;
 }
 
-void excuse_noticed(Window& window, const std::function<Ledger&()>& forth, const Ledger* back,
+void excuse_noticed(Window& window, const std::function<PacketBalance&()>& forth, const PacketBalance* back,
                     std::span<Packet> packets) {
   if (std::ranges::none_of(packets, is_missing)) return;
   TapDoubts doubts = doubts_about_taps(window, window.to);

@@ -4,13 +4,13 @@
 #include <functional>
 
 #include "batch/tunnel_user.h"
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 
 namespace sojourn::match {
 
-/// Makes unknown the missing packets that the far stage's notices concern, and those of flows that the ledger of the
+/// Makes unknown the missing packets that the far stage's notices concern, and those of flows that the balance of the
 /// way `back`, if given, shows it to lack. If a far probe was out of touch, the verdict waits for its review.
-void excuse_noticed(Window& window, const std::function<Ledger&()>& forth, const Ledger* back,
+void excuse_noticed(Window& window, const std::function<PacketBalance&()>& forth, const PacketBalance* back,
                     std::span<Packet> packets);
 
 /// What the far stage's notices say of its tunnels. This too waits for reviews.

@@ -13,19 +13,19 @@ constexpr size_t most_traits_told = 8;
 constexpr size_t telling_one_in = 16;
 
 /// The strangers that only a tunnel or a gap in the first stage's view accounts for.
-std::vector<const Loose*> unseen_packets(const Stretch& stretch, const Ledger& ledger) {
-  std::vector<const Loose*> strangers = unexplained_strangers(stretch, ledger);
+std::vector<const Unmatched*> unseen_packets(const Stretch& stretch, const PacketBalance& balance) {
+  std::vector<const Unmatched*> strangers = unexplained_strangers(stretch, balance);
   // Routers send ICMP from anywhere, and a tunnel may begin anywhere.
-  std::erase_if(strangers, [merging = Merging(stretch)](const Loose* one) {
+  std::erase_if(strangers, [merging = Merging(stretch)](const Unmatched* one) {
     return merging.may_hold(*one) || one->is_repeat || one->account->is_icmp() || one->account->is_tunnel ||
            one->account->trail.matched_after(one->at);
   });
   // A proxy between the stages makes as many packets go missing, in flows that never cross.
-  const size_t swallowed = std::ranges::count_if(ledger.missing(), [&](const Loose& one) {
+  const size_t swallowed = std::ranges::count_if(balance.missing(), [&](const Unmatched& one) {
     return !one.account->trail.matched_after(one.at) && !strangers.empty() && one.at < strangers.back()->at;
   });
   if (strangers.size() <= more_than_strays + like_numbers * swallowed ||
-      std::ranges::any_of(strangers, &Loose::is_traced))
+      std::ranges::any_of(strangers, &Unmatched::is_traced))
     strangers.clear();
   return strangers;
 }
@@ -40,13 +40,13 @@ struct Lack {
 };
 
 /// The commonest first.
-std::vector<batch::Trait> lacked_traits(std::span<const Loose* const> strangers, const Ledger& ledger,
+std::vector<batch::Trait> lacked_traits(std::span<const Unmatched* const> strangers, const PacketBalance& balance,
                                         const SeenTraits& seen, Audience audience) {
   boost::unordered_flat_map<batch::Trait, Lack> lacks;
-  for (const Loose* one : strangers) {
+  for (const Unmatched* one : strangers) {
     if (!one->account->has_addresses) continue;
     const FlowKey& flow = one->account->flow;
-    const Time left = one->at - ledger.median_delay();
+    const Time left = one->at - balance.median_delay();
     const bool is_behind = seen.around(batch::subnet_trait(flow.src), left, left);
     for (const batch::Trait trait : batch::traits_of(flow)) {
       if (seen.around(trait, left + usual_longest_delay, left - usual_longest_delay)) continue;
@@ -69,27 +69,27 @@ std::vector<batch::Trait> lacked_traits(std::span<const Loose* const> strangers,
 }
 
 /// Nearly each is in a flow of its own.
-bool may_be_a_scan(std::span<const Loose* const> strangers) {
+bool may_be_a_scan(std::span<const Unmatched* const> strangers) {
   boost::unordered_flat_set<const Account*> flows;
-  for (const Loose* one : strangers) flows.insert(one->account);
+  for (const Unmatched* one : strangers) flows.insert(one->account);
   return telling_one_in * (strangers.size() - flows.size()) < strangers.size();
 }
 
 /// Whether a good share of the packets are of flows that the tap lacks, from subnets that are behind it.
-bool lacks_any_flow(std::span<const Loose* const> strangers, const Ledger& ledger, const SeenTraits& seen) {
+bool lacks_any_flow(std::span<const Unmatched* const> strangers, const PacketBalance& balance, const SeenTraits& seen) {
   boost::unordered_flat_set<const Account*> flows;
   size_t named = 0;
   size_t from_behind = 0;
-  for (const Loose* one : strangers) {
+  for (const Unmatched* one : strangers) {
     if (!one->account->has_addresses) continue;
     ++named;
-    const Time left = one->at - ledger.median_delay();
+    const Time left = one->at - balance.median_delay();
     if (!seen.around(batch::subnet_trait(one->account->flow.src), left, left)) continue;
     ++from_behind;
     flows.insert(one->account);
   }
   // Witnesses name no subnet, and are taken to be like the samples.
-  return flows.size() > 1 && telling_one_in * strangers.size() * from_behind > ledger.matched() * named;
+  return flows.size() > 1 && telling_one_in * strangers.size() * from_behind > balance.matched() * named;
 }
 
 }  // namespace
@@ -115,9 +115,9 @@ bool SeenTraits::around(batch::Trait trait, Time from, Time to) const {
   return found != seen_.end() && found->second.first < from && found->second.last > to;
 }
 
-std::vector<TapDoubt> lacked_flows(const Window& window, const Stretch& stretch, const Ledger& ledger,
+std::vector<TapDoubt> lacked_flows(const Window& window, const Stretch& stretch, const PacketBalance& balance,
                                    Audience audience) {
-  const std::vector<const Loose*> strangers = unseen_packets(stretch, ledger);
+  const std::vector<const Unmatched*> strangers = unseen_packets(stretch, balance);
   if (strangers.empty()) return {};
   const Stage stage = window.stage_of(stretch.track, stretch.from);
   const SeenTraits seen(window, stage);
@@ -125,8 +125,8 @@ std::vector<TapDoubt> lacked_flows(const Window& window, const Stretch& stretch,
   const auto kind =
       may_be_a_scan(strangers) || may_have_passed_outside(window, stage, strangers) ? seems_to_lack_flows : lacks_flows;
   std::vector<TapDoubt> doubts;
-  if (lacks_any_flow(strangers, ledger, seen)) doubts.push_back({kind});
-  for (const batch::Trait trait : lacked_traits(strangers, ledger, seen, audience)) doubts.push_back({kind, trait});
+  if (lacks_any_flow(strangers, balance, seen)) doubts.push_back({kind});
+  for (const batch::Trait trait : lacked_traits(strangers, balance, seen, audience)) doubts.push_back({kind, trait});
   return doubts;
 }
 

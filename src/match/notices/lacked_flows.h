@@ -2,7 +2,7 @@
 // of a bundle, or it samples so thinly that most flows never show. What it lacks on the way out reaches the next tap.
 #pragma once
 
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 #include "match/notices/review.h"
 
 namespace sojourn::match {
@@ -32,7 +32,7 @@ enum class Audience : uint8_t { this_lane, other_lanes };
 
 /// What the first stage of `stretch` is seen to lack. It only seems to if the strangers may be a scan, or have passed
 /// it in a tunnel.
-[[nodiscard]] std::vector<TapDoubt> lacked_flows(const Window& window, const Stretch& stretch, const Ledger& ledger,
-                                                 Audience audience);
+[[nodiscard]] std::vector<TapDoubt> lacked_flows(const Window& window, const Stretch& stretch,
+                                                 const PacketBalance& balance, Audience audience);
 
 }  // namespace sojourn::match

@@ -51,9 +51,9 @@ void address(const Route& route, const TapFind& find, Scouting& found) {
 }
 
 /// One for all of `misses`, which are in order and name the same probes.
-TapFind sum_up(const Window& window, const Ledger& ledger, std::span<const Blindness> misses) {
+TapFind sum_up(const Window& window, const PacketBalance& balance, std::span<const Blindness> misses) {
   size_t passed = misses.size();
-  for (const Account& account : ledger.accounts()) {
+  for (const Account& account : balance.accounts()) {
     if ((account.trail.nodes & misses[0].nodes) == 0) continue;
     // Several misses may be a leak that has only just begun.
     passed +=
@@ -111,10 +111,10 @@ NodeSet probes_on_time(const Stretch& stretch) {
 /// Whether the strangers may have yet to leave, because the probes that saw them stamp too early. No packet shows those
 /// to be on time, and their partners get some that do, or the strangers have only just begun, or no other stage has any
 /// traffic yet.
-bool may_be_stamped_early(Window& window, const Stretch& stretch, std::span<const Loose> strangers) {
+bool may_be_stamped_early(Window& window, const Stretch& stretch, std::span<const Unmatched> strangers) {
   if (strangers.front().at + window.slack + unnoticed_lead >= window.end()) return true;
   const NodeSet on_time = probes_on_time(stretch);
-  return std::ranges::none_of(strangers, [&](const Loose& one) { return (on_time & only(one.node)) != 0; }) &&
+  return std::ranges::none_of(strangers, [&](const Unmatched& one) { return (on_time & only(one.node)) != 0; }) &&
          (on_time != 0 || strangers.front().at >= time_of(window.own_slots.begin) || is_ahead_of_its_site(window));
 }
 
@@ -128,22 +128,22 @@ bool has_a_clock_out_of_step(const Window& window) {
 }
 
 /// Whether the first stage lacks all that leaves, and most of what should arrive.
-bool sees_only_some_arrivals(Window& window, const Stretch& stretch, Ledger& leaving) {
-  std::optional<Ledger> arriving;
-  const auto made_once = [&]() -> Ledger& {
+bool sees_only_some_arrivals(Window& window, const Stretch& stretch, PacketBalance& leaving) {
+  std::optional<PacketBalance> arriving;
+  const auto made_once = [&]() -> PacketBalance& {
     return arriving ? *arriving
                     : arriving.emplace(window, reverse_stretch(window, window.from, window.to), window.slack);
   };
-  return lacks_most_packets(window, stretch, made_once, [&]() -> Ledger& { return leaving; });
+  return lacks_most_packets(window, stretch, made_once, [&]() -> PacketBalance& { return leaving; });
 }
 
 /// Where nearly every packet is of a flow of its own, no miss speaks for other flows. But the lane's own verdicts heed
 /// these, so they too must outlast an outage.
-std::vector<Blindness> misses_of_lone_flows(Window& window, const Stretch& stretch, const Ledger& ledger) {
-  if (ledger.strangers().size() <= more_than_strays || ledger.matched() < long_run || !has_mostly_lone_flows(ledger))
+std::vector<Blindness> misses_of_lone_flows(Window& window, const Stretch& stretch, const PacketBalance& balance) {
+  if (balance.strangers().size() <= more_than_strays || balance.matched() < long_run || !has_mostly_lone_flows(balance))
     return {};
-  const Ledger opposite(window, reverse_stretch(window, window.from, window.to), window.slack);
-  std::vector<Blindness> misses = misses_in(window, stretch, ledger, 0, &opposite);
+  const PacketBalance opposite(window, reverse_stretch(window, window.from, window.to), window.slack);
+  std::vector<Blindness> misses = misses_in(window, stretch, balance, 0, &opposite);
   std::erase_if(misses, [](const Blindness& miss) { return miss.reason == Reason::offload; });
   return misses.size() > more_than_strays ? misses : std::vector<Blindness>();
 }
@@ -154,22 +154,22 @@ std::vector<TapFind> inspect(Window& window, const Stretch& stretch, Leak& leak)
   if (agreement.may_lie || has_a_clock_out_of_step(window) || agreement.doubted != 0 || shows_a_lie(window, stretch) ||
       shows_a_lie(window, reverse_stretch(window, window.from, window.to)))
     return {};
-  Ledger ledger(window, stretch, std::max(window.slack, -agreement.delays.least));
-  if (ledger.strangers().empty() || may_be_stamped_early(window, stretch, ledger.strangers())) return {};
+  PacketBalance balance(window, stretch, std::max(window.slack, -agreement.delays.least));
+  if (balance.strangers().empty() || may_be_stamped_early(window, stretch, balance.strangers())) return {};
   std::vector<TapFind> finds;
-  std::vector<Blindness> misses = misses_for_other_lanes(window, stretch, ledger);
-  if (!misses.empty() && !may_have_left_unseen(window, misses)) finds.push_back(sum_up(window, ledger, misses));
+  std::vector<Blindness> misses = misses_for_other_lanes(window, stretch, balance);
+  if (!misses.empty() && !may_have_left_unseen(window, misses)) finds.push_back(sum_up(window, balance, misses));
   // A tap that is given only arrivals may get one stray frame, and no later packet could clear it.
-  if (ledger.matched() > 1)
-    leak.misses = misses.empty() ? misses_of_lone_flows(window, stretch, ledger) : std::move(misses);
-  if (!leak.misses.empty()) leak.one_in_log2 = sum_up(window, ledger, leak.misses).notice.one_in_log2;
+  if (balance.matched() > 1)
+    leak.misses = misses.empty() ? misses_of_lone_flows(window, stretch, balance) : std::move(misses);
+  if (!leak.misses.empty()) leak.one_in_log2 = sum_up(window, balance, leak.misses).notice.one_in_log2;
   // Earlier strangers were reported with their own second.
-  if (between(ledger.strangers(), time_of(window.own_slots.begin), window.end()).empty()) return finds;
+  if (between(balance.strangers(), time_of(window.own_slots.begin), window.end()).empty()) return finds;
   const SlotRange slots{slot_holding(time_of(window.own_slots.begin) - doubt_before),
-                        slot_holding(ledger.strangers().back().at + distrust) + 1};
-  if (sees_only_some_arrivals(window, stretch, ledger))
+                        slot_holding(balance.strangers().back().at + distrust) + 1};
+  if (sees_only_some_arrivals(window, stretch, balance))
     finds.push_back({window.route.stages[window.from], {slots, Kind::seems_to_miss}});
-  for (const TapDoubt& doubt : lacked_flows(window, stretch, ledger, Audience::other_lanes))
+  for (const TapDoubt& doubt : lacked_flows(window, stretch, balance, Audience::other_lanes))
     finds.push_back({window.route.stages[window.from], {slots, doubt.kind, doubt.trait, doubt.one_in_log2}});
   return finds;
 }
@@ -205,7 +205,7 @@ std::vector<TapFind> clear_tunnels(Window& window, const Stretch& stretch) {
       !has_records(window.from) || tunnel_frames(window, stretch.track, window.to, window.slots).fresh.peak() == 0)
     return {};
   std::vector<TapFind> finds;
-  for (const batch::TunnelUser& user : find_tunnel_users(window, Ledger(window, stretch, window.slack))) {
+  for (const batch::TunnelUser& user : find_tunnel_users(window, PacketBalance(window, stretch, window.slack))) {
     const SlotRange slots{window.own_slots.begin, window.own_slots.begin + 1min / slot_length};
     if (finds.size() < most_tunnels) finds.push_back({site_at(window.route, window.to), user.notice(slots)});
   }
@@ -233,7 +233,8 @@ LookCost look_at(const Route& route, Stage from, Stage to, Second second, Slot h
       if (at_source(from) != at_source(to) && has_unchecked_sources(window)) leads = leads_between_sites(window);
       const Stretch stretch = forward_stretch(window, from, to);
       if (at_source(from) != at_source(to)) clearances = clear_tunnels(window, stretch);
-      may_have_strangers = Ledger::may_have_strangers(window, stretch, slots_to_audit(window, stretch), window.slack);
+      may_have_strangers =
+          PacketBalance::may_have_strangers(window, stretch, slots_to_audit(window, stretch), window.slack);
       if (may_have_strangers) {
         route.reverse->join(second, window.deep_slots(joined[1]));
         finds = inspect(window, stretch, leak);

@@ -3,7 +3,7 @@
 #include <boost/container/flat_map.hpp>
 
 #include "match/fate/loss/clock_agreement.h"
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 
 namespace sojourn::match {
 namespace {

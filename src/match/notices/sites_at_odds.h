@@ -4,7 +4,7 @@
 // evidence that its own two ends agree.
 #pragma once
 
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 #include "match/notices/contradictions.h"
 
 namespace sojourn::match {

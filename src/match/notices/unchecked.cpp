@@ -48,9 +48,9 @@ bool has_a_better_check_elsewhere(const Window& window) {
 
 /// The subnets, protocols and families that lose more than strays, and of which the far stage sees nothing either way.
 /// A mirror may lack them altogether, so its probe cannot say to which site they send.
-std::vector<batch::Trait> wholly_missing_traits(const Window& window, const Ledger& forth) {
+std::vector<batch::Trait> wholly_missing_traits(const Window& window, const PacketBalance& forth) {
   std::map<batch::Trait, size_t> sums;
-  for (const Loose& one : forth.missing()) {
+  for (const Unmatched& one : forth.missing()) {
     if (!one.account->has_addresses || !one.account->trail.matched.empty()) continue;
     for (const batch::Trait trait : batch::wide_traits_of(one.account->flow)) ++sums[trait];
   }
@@ -66,11 +66,11 @@ std::vector<batch::Trait> wholly_missing_traits(const Window& window, const Ledg
 
 }  // namespace
 
-bool is_in_an_outage(const Window& window, const Ledger& forth) {
+bool is_in_an_outage(const Window& window, const PacketBalance& forth) {
   return forth.last_match() < time_of(window.own_slots.begin) && forth.missing().size() >= long_run;
 }
 
-void add_checks_by_other_lanes(Window& window, const std::function<Ledger&()>& forth, TapDoubts& doubts) {
+void add_checks_by_other_lanes(Window& window, const std::function<PacketBalance&()>& forth, TapDoubts& doubts) {
   const Route& route = window.route;
   if (!config::has_one_stage(*route.network, site_of_stage(window, window.to))) return;
   bool needs_busiest_peer = route.reverse->blocks(opposite(window.to), window.slots).empty();

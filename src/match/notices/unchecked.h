@@ -5,7 +5,7 @@
 
 #include <functional>
 
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 
 namespace sojourn::match {
 
@@ -20,10 +20,10 @@ namespace sojourn::match {
 using TapDoubts = std::map<TapDoubt, NodeSet>;
 
 /// Nothing has crossed since before the second, though much was sent.
-[[nodiscard]] bool is_in_an_outage(const Window& window, const Ledger& forth);
+[[nodiscard]] bool is_in_an_outage(const Window& window, const PacketBalance& forth);
 
 /// If the missing packets rest on the far tap's other lanes, waits for its review. Adds what that found, and what the
 /// sites that it lacks might have shown.
-void add_checks_by_other_lanes(Window& window, const std::function<Ledger&()>& forth, TapDoubts& doubts);
+void add_checks_by_other_lanes(Window& window, const std::function<PacketBalance&()>& forth, TapDoubts& doubts);
 
 }  // namespace sojourn::match

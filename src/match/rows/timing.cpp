@@ -90,7 +90,7 @@ void forget_missed_twins_arrivals(const Window& window, std::span<Packet> packet
 }
 
 void forget_arrival(Packet& packet) {
-  if (packet.fate == Fate::borderline) packet.give_up(Reason::clock_uncertain, packet.to);
+  if (packet.fate == Fate::borderline) packet.mark_unknown(Reason::clock_uncertain, packet.to);
   packet.arrival = nullptr;
 }
 
@@ -109,7 +109,7 @@ clock::ProbeClock clock_of(const Tap& tap, SlotRange slots) {
   return clock;
 }
 
-Timing::Timing(Window& window, Followed& followed, WitnessMemo& memo) : window_(window), memo_(memo) {
+Timing::Timing(Window& window, Followed& followed, CrossingMemo& memo) : window_(window), memo_(memo) {
   const auto has_arrival = [](const Packet& packet) { return packet.arrival != nullptr; };
   if (followed.plain.size() == 0 && std::ranges::none_of(followed.packets, has_arrival)) return;
   wrong_sources_ = wrong_sources(window, 0, ~NodeSet{0});
@@ -141,7 +141,7 @@ Timing::Timing(Window& window, Followed& followed, WitnessMemo& memo) : window_(
   decide_borderline(followed);
 }
 
-Timing::Timing(Window& window, Followed& followed, WitnessMemo& memo, std::span<const PlainPacket> witnesses)
+Timing::Timing(Window& window, Followed& followed, CrossingMemo& memo, std::span<const PlainPacket> witnesses)
     : window_(window), memo_(memo) {
   NodeSet nodes = 0;
   for (const Packet& packet : followed.packets) {
@@ -478,7 +478,7 @@ void Timing::decide_borderline(Followed& followed) const {
     } else if (packet.delay_us && least_delay() > window_.loss_wait) {
       packet.fate = Fate::late;
     } else {
-      packet.give_up(Reason::clock_uncertain, only(packet.arrival->node));
+      packet.mark_unknown(Reason::clock_uncertain, only(packet.arrival->node));
     }
   }
 }

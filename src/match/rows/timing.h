@@ -6,7 +6,7 @@
 
 #include "clock/solver.h"
 #include "match/fate/follow.h"
-#include "match/rows/witness_memo.h"
+#include "match/rows/crossing_memo.h"
 
 namespace sojourn::match {
 
@@ -16,9 +16,9 @@ class Timing {
  public:
   /// Sets the delay of each packet that can be timed, except the plain ones, and decides the borderline ones. Where the
   /// segment's own probes have no good anchors, their sites' other probes are required too.
-  Timing(Window& window, Followed& followed, WitnessMemo& memo);
+  Timing(Window& window, Followed& followed, CrossingMemo& memo);
   /// The same for packets that each left by one probe. `witnesses` tie the clocks together, in either direction.
-  Timing(Window& window, Followed& followed, WitnessMemo& memo, std::span<const PlainPacket> witnesses);
+  Timing(Window& window, Followed& followed, CrossingMemo& memo, std::span<const PlainPacket> witnesses);
 
   /// For two probes between which a packet has an arrival.
   [[nodiscard]] const clock::PairBound& bound(Node from, Node to) const {
@@ -72,7 +72,7 @@ class Timing {
   void decide_borderline(Followed& followed) const;
 
   Window& window_;
-  WitnessMemo& memo_;
+  CrossingMemo& memo_;
   bool is_anchored_ = false;
   NodeSet wrong_sources_ = 0;
   NodeSet included_ = 0;

@@ -15,10 +15,10 @@ constexpr size_t most_records_read_again = 2048;
 struct Host {
   Trail questions;
   Trail answers;
-  std::vector<Loose> strangers;  ///< Answers to hosts whose packets to it go missing, in order.
+  std::vector<Unmatched> strangers;  ///< Answers to hosts whose packets to it go missing, in order.
 };
 
-boost::unordered_flat_map<Address, Host> answering_hosts(const Ledger& forth, const Ledger& back) {
+boost::unordered_flat_map<Address, Host> answering_hosts(const PacketBalance& forth, const PacketBalance& back) {
   boost::unordered_flat_map<uint64_t, Address> by_tags;  // Of the answers.
   boost::unordered_flat_set<std::pair<Address, Address>> askers;
   for (const Account& account : forth.accounts()) {
@@ -28,17 +28,17 @@ boost::unordered_flat_map<Address, Host> answering_hosts(const Ledger& forth, co
     askers.emplace(account.flow.src, account.flow.dst);
   }
   boost::unordered_flat_map<const Account*, Time> last_traced;
-  for (const Loose& one : back.strangers()) {
+  for (const Unmatched& one : back.strangers()) {
     if (one.is_traced) last_traced[one.account] = one.at;
   }
   // A witness leaves no trace, and the traces of a window's first strangers lie before it.
-  const auto passed_off_the_lane = [&](const Loose& one) {
+  const auto passed_off_the_lane = [&](const Unmatched& one) {
     const auto traced = last_traced.find(one.account);
     return traced != last_traced.end() && (one.is_extra || one.at <= traced->second);
   };
   const bool edits_tcp = shows_tcp_edited(back);
   boost::unordered_flat_map<Address, Host> hosts;
-  for (const Loose& one : back.strangers()) {
+  for (const Unmatched& one : back.strangers()) {
     const Account& answer = *one.account;
     if (one.hidden_by != nullptr || passed_off_the_lane(one) || (edits_tcp && answer.is_tcp())) continue;
     if (answer.has_addresses) {
@@ -47,8 +47,8 @@ boost::unordered_flat_map<Address, Host> answering_hosts(const Ledger& forth, co
       hosts[host->second].strangers.push_back(one);
     }
   }
-  const auto gather = [&](const Ledger& ledger, Address FlowKey::*end, Trail Host::*trail) {
-    for (const Account& account : ledger.accounts()) {
+  const auto gather = [&](const PacketBalance& balance, Address FlowKey::*end, Trail Host::*trail) {
+    for (const Account& account : balance.accounts()) {
       const auto host = hosts.find(account.flow.*end);
       if (host != hosts.end())
         std::ranges::copy(account.trail.matched, std::back_inserter((host->second.*trail).matched));
@@ -69,7 +69,7 @@ boost::unordered_flat_map<Address, Host> answering_hosts(const Ledger& forth, co
 
 }  // namespace
 
-MovedSources::MovedSources(const Ledger& back) {
+MovedSources::MovedSources(const PacketBalance& back) {
   struct Subnet {
     Time last_match = INT64_MIN;
     std::vector<Time> missing;  // Since then.
@@ -84,7 +84,7 @@ MovedSources::MovedSources(const Ledger& back) {
     last_match = std::max(last_match, one.trail.matched.back());
   }
   boost::unordered_flat_map<uint32_t, uint64_t> subnet_by_asker;
-  for (const Loose& one : back.missing()) {
+  for (const Unmatched& one : back.missing()) {
     if (!may_ask(*one.account)) continue;
     Subnet& subnet = subnets[by_destination_subnet(*one.account)];
     if (one.at <= subnet.last_match) continue;
@@ -94,7 +94,7 @@ MovedSources::MovedSources(const Ledger& back) {
   // Packets to a NAT's address go missing as well, but they come out again, translated.
   // So do those that go into a tunnel, whose packets do not say which subnet they are for.
   size_t tunnelled = 0;
-  for (const Loose& one : back.strangers()) {
+  for (const Unmatched& one : back.strangers()) {
     tunnelled += one.account->is_tunnel && one.hidden_by == nullptr ? 1 : 0;
     const auto subnet = subnet_by_asker.find(end_of(one.account->flow, packet::Side::source));
     if (subnet != subnet_by_asker.end() && one.hidden_by == nullptr) ++subnets.at(subnet->second).translated;
@@ -111,13 +111,13 @@ MovedSources::MovedSources(const Ledger& back) {
   }
 }
 
-bool MovedSources::sent(const Loose& stranger) const {
+bool MovedSources::sent(const Unmatched& stranger) const {
   const Account& answer = *stranger.account;
   const auto since = since_.find(answer.has_addresses ? by_source_subnet(answer) : answer.name);
   return since != since_.end() && stranger.at > since->second && !answer.is_tunnel;
 }
 
-void excuse_answered(const Window& window, Ledger& forth, const Ledger& back, std::span<Packet> packets) {
+void excuse_answered(const Window& window, PacketBalance& forth, const PacketBalance& back, std::span<Packet> packets) {
   const auto hosts = answering_hosts(forth, back);
   const Time trip = usual_longest_delay + window.slack;
   for (Packet& packet : packets) {
@@ -140,11 +140,11 @@ void excuse_answered(const Window& window, Ledger& forth, const Ledger& back, st
     // A tap that leaks sees other answers of the host among those that it misses.
     const bool may_be_missed = !come_from_elsewhere(first + trip, last - 2 * trip);
     const Reason reason = may_be_a_question || may_be_missed ? Reason::inconclusive : Reason::address_moved;
-    if (has_left || has_not_come) packet.give_up(reason, window.route.stages[window.to]);
+    if (has_left || has_not_come) packet.mark_unknown(reason, window.route.stages[window.to]);
   }
 }
 
-void excuse_polls(Window& window, const std::function<Ledger&()>& forth, std::span<Packet> packets) {
+void excuse_polls(Window& window, const std::function<PacketBalance&()>& forth, std::span<Packet> packets) {
   const Track& back = *window.route.reverse;
   const auto is_poll = [&](const Packet& packet) {
     return packet.fate == Fate::missing &&
@@ -161,12 +161,12 @@ void excuse_polls(Window& window, const std::function<Ledger&()>& forth, std::sp
       if (left[host].peak() == 0 &&
           heard[host].sum({slot_holding(packet.sent->at() - window.slack) - 1, window.slots.end}) > 0 &&
           forth().account_of(packet.group->flow).trail.matched.empty())
-        packet.give_up(Reason::address_moved, window.route.stages[window.to]);
+        packet.mark_unknown(Reason::address_moved, window.route.stages[window.to]);
     }
   }
 }
 
-void excuse_ended_tunnels(Window& window, const std::function<Ledger&()>& forth, std::span<Packet> packets) {
+void excuse_ended_tunnels(Window& window, const std::function<PacketBalance&()>& forth, std::span<Packet> packets) {
   const Route& route = window.route;
   const auto is_suspect = [&](const Packet& packet) {
     return packet.fate == Fate::missing && packet::is_tunnel(route.track->flow(packet.group->flow));
@@ -183,7 +183,7 @@ void excuse_ended_tunnels(Window& window, const std::function<Ledger&()>& forth,
     }
     return ends;
   };
-  std::optional<std::unique_ptr<Ledger>> earlier;
+  std::optional<std::unique_ptr<PacketBalance>> earlier;
   const auto crossed_earlier = [&](FlowId flow) {
     if (!earlier) earlier = forth().far_back();
     return *earlier && !(*earlier)->account_of(flow).trail.matched.empty();
@@ -199,12 +199,12 @@ void excuse_ended_tunnels(Window& window, const std::function<Ledger&()>& forth,
         tunnel.trail.missing >= more_than_strays && !packet.group->within(window.to - 1, window.slots).empty();
     if (!tunnel.trail.matched.empty() || leaving.contains(back)) continue;
     if (coming_back.contains(back) || (has_arrived && !crossed_earlier(packet.group->flow)))
-      packet.give_up(Reason::inconclusive, route.stages[window.to]);
+      packet.mark_unknown(Reason::inconclusive, route.stages[window.to]);
   }
 }
 
-void excuse_answered_earlier(Window& window, const std::function<Ledger&()>& forth,
-                             const std::function<Ledger&()>& back, std::span<Packet> packets) {
+void excuse_answered_earlier(Window& window, const std::function<PacketBalance&()>& forth,
+                             const std::function<PacketBalance&()>& back, std::span<Packet> packets) {
   if (window.route.network->one_in == 1) return;
   const Track& track = *window.route.track;
   const size_t arrived = records_in(track.blocks(window.to, window.slots));
@@ -233,9 +233,9 @@ void excuse_answered_earlier(Window& window, const std::function<Ledger&()>& for
     });
   }
   if (std::ranges::none_of(unreached, [&](const Address& host) { return missing[host] > 1; })) return;
-  const std::unique_ptr<Ledger> answers = back().far_back();
+  const std::unique_ptr<PacketBalance> answers = back().far_back();
   if (!answers || answers->strangers().empty()) return;
-  if (const std::unique_ptr<Ledger> questions = forth().far_back())
+  if (const std::unique_ptr<PacketBalance> questions = forth().far_back())
     excuse_answered(window, *questions, *answers, packets);
 }
 

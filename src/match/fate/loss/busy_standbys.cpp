@@ -1,7 +1,7 @@
 #include "match/fate/loss/busy_standbys.h"
 
 #include "match/circuits.h"
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 #include "match/fate/loss/partners.h"
 
 namespace sojourn::match {

@@ -44,9 +44,9 @@ Spells recent_blindness(const Window& window, const Stretch& stretch) {
 }
 
 /// The probes of a stage that cannot be told from `named`. Only a flow that keeps to one probe says which missed it.
-NodeSet with_their_partners(NodeSet named, NodeSet stage, const Ledger& ledger) {
+NodeSet with_their_partners(NodeSet named, NodeSet stage, const PacketBalance& balance) {
   size_t kept_to_one = 0;
-  for (const Account& account : ledger.accounts()) {
+  for (const Account& account : balance.accounts()) {
     if (account.trail.nodes == 0) continue;
     if (!is_single(account.trail.nodes)) return stage;
     kept_to_one += account.trail.matched.size() - 1;
@@ -55,8 +55,8 @@ NodeSet with_their_partners(NodeSet named, NodeSet stage, const Ledger& ledger) 
 }
 
 /// `signs` are in order.
-std::vector<const Loose*> in_bursts(std::span<const LeakSigns::Sign> signs) {
-  std::vector<const Loose*> caught;
+std::vector<const Unmatched*> in_bursts(std::span<const LeakSigns::Sign> signs) {
+  std::vector<const Unmatched*> caught;
   for (size_t index = 0; index < signs.size(); ++index) {
     const Time at = signs[index].stranger->at;
     if ((index > 0 && at - signs[index - 1].stranger->at <= burst_length) ||
@@ -66,50 +66,52 @@ std::vector<const Loose*> in_bursts(std::span<const LeakSigns::Sign> signs) {
   return caught;
 }
 
-size_t flows_that_matched(const Ledger& ledger) {
-  return std::ranges::count_if(ledger.accounts(), [](const Account& one) { return !one.trail.matched.empty(); });
+size_t flows_that_matched(const PacketBalance& balance) {
+  return std::ranges::count_if(balance.accounts(), [](const Account& one) { return !one.trail.matched.empty(); });
 }
 
 /// Where nearly every packet is of a flow and host of its own, a leak cannot show in those that the tap sees. Its
 /// misses still come from the subnets that pass it, and are like in number to what goes missing the other way.
-std::vector<Blindness> misses_among_lone_flows(const Ledger& ledger, std::span<const Loose* const> strangers,
-                                               NodeSet stage, const Ledger& opposite) {
-  if (!has_mostly_lone_flows(ledger)) return {};
-  const size_t flows = flows_that_matched(ledger);
-  const Trails subnets(ledger, by_source_subnet);
+std::vector<Blindness> misses_among_lone_flows(const PacketBalance& balance,
+                                               std::span<const Unmatched* const> strangers, NodeSet stage,
+                                               const PacketBalance& opposite) {
+  if (!has_mostly_lone_flows(balance)) return {};
+  const size_t flows = flows_that_matched(balance);
+  const Trails subnets(balance, by_source_subnet);
   std::vector<Blindness> misses;
-  for (const Loose* one : strangers) {
+  for (const Unmatched* one : strangers) {
     if (one->account->has_addresses && !one->account->is_icmp() && !one->account->is_tunnel && !one->is_elsewhere &&
         !subnets.of(*one->account).matched.empty())
-      misses.push_back({one->at - ledger.delays().most, one->at - ledger.delays().least, Reason::inconclusive, stage});
+      misses.push_back(
+          {one->at - balance.delays().most, one->at - balance.delays().least, Reason::inconclusive, stage});
   }
   const bool is_telling =
       misses.size() > 1 && like_numbers * misses.size() >= opposite.missing().size() &&
-      !spares_known_flows(misses.size(), 0, 1 - static_cast<double>(flows) / static_cast<double>(ledger.matched()));
+      !spares_known_flows(misses.size(), 0, 1 - static_cast<double>(flows) / static_cast<double>(balance.matched()));
   return is_telling ? misses : std::vector<Blindness>();
 }
 
 /// When so many packets in a row had passed the `leaky` probes after their last miss that the leak must have ended.
 /// Unset if too few did, as when the way back fails meanwhile. The last `strangers` before that are no known misses,
 /// since their flows are not seen again, but they break the row. Both lists are in order, and there are several misses.
-std::optional<Time> shown_sound_at(const Ledger& ledger, NodeSet leaky, std::span<const Blindness> misses,
-                                   std::span<const Loose* const> strangers) {
+std::optional<Time> shown_sound_at(const PacketBalance& balance, NodeSet leaky, std::span<const Blindness> misses,
+                                   std::span<const Unmatched* const> strangers) {
   size_t meanwhile = 0;
   std::vector<Time> since;
-  for (const Account& account : ledger.accounts()) {
+  for (const Account& account : balance.accounts()) {
     if ((account.trail.nodes & leaky) == 0) continue;
     meanwhile += account.trail.matched_within(misses.front().end, misses.back().end);
     // A packet that is missed before a public NAT leaves no stranger.
     if (account.is_rewritten) continue;
     // While a probe says that it is blind, the stage's misses are put down to that.
     std::ranges::copy_if(account.trail.matched, std::back_inserter(since),
-                         [&](Time at) { return at > misses.back().end && !ledger.was_blind(at - copy_spacing, at); });
+                         [&](Time at) { return at > misses.back().end && !balance.was_blind(at - copy_spacing, at); });
   }
   const size_t enough = more_than_strays * (meanwhile / (misses.size() - 1) + 1);
   std::ranges::sort(since);
   std::span<const Time> row = since;
-  for (const Loose* stranger : strangers) {
-    const Time left = stranger->at - ledger.median_delay();
+  for (const Unmatched* stranger : strangers) {
+    const Time left = stranger->at - balance.median_delay();
     if (row.size() <= enough || row[enough] < left) break;
     row = {std::ranges::upper_bound(row, left), row.end()};
   }
@@ -120,18 +122,18 @@ enum class Detour : uint8_t { none, unseen, disguised };
 
 /// Whether the flows of `strangers`, which are in order, went round the first stage for a while. They were disguised
 /// there if about as many packets went missing just then, in flows that never cross.
-Detour detour_of(const Ledger& ledger, std::span<const Loose* const> strangers) {
+Detour detour_of(const PacketBalance& balance, std::span<const Unmatched* const> strangers) {
   if (strangers.empty()) return Detour::none;
-  const Time first = strangers.front()->at - ledger.median_delay();
-  const Time last = strangers.back()->at - ledger.median_delay();
+  const Time first = strangers.front()->at - balance.median_delay();
+  const Time last = strangers.back()->at - balance.median_delay();
   boost::unordered_flat_set<const Account*> hit;
-  for (const Loose* one : strangers) hit.insert(one->account);
+  for (const Unmatched* one : strangers) hit.insert(one->account);
   Absence absence(first, last);
-  for (const Account& account : ledger.accounts()) {
+  for (const Account& account : balance.accounts()) {
     const bool is_hit = hit.contains(&account);
     for (const Time at : account.trail.matched) absence.add(at, is_hit);
   }
-  for (const Loose& one : ledger.missing()) {
+  for (const Unmatched& one : balance.missing()) {
     if (one.account->trail.matched.empty()) absence.add_missing(one.at);
   }
   if (absence.is_disguised(strangers.size())) return Detour::disguised;
@@ -221,7 +223,7 @@ void add_passers_by(Window& window, std::vector<Blindness>& misses) {
 }
 
 /// Whether this lane has so many packets on the hop that a leak of `share` would show in their own flows.
-bool would_show(const Window& window, const Ledger& hop, NodeSet suspects, double share) {
+bool would_show(const Window& window, const PacketBalance& hop, NodeSet suspects, double share) {
   ByNode<size_t> followed;
   for (const Account& account : hop.accounts()) {
     const Trail& trail = account.trail;
@@ -257,10 +259,10 @@ bool share_an_axis(const Window& window, Stage sibling, const Stretch& hop) {
   return !disputes && votes > 0;
 }
 
-/// Whether a ledger of the hop within a site is worth its cost. A tap that says it is blind leaves strangers too.
+/// Whether a balance of the hop within a site is worth its cost. A tap that says it is blind leaves strangers too.
 bool may_show_misses(Window& window, const Stretch& hop) {
   const SlotRange slots = slots_to_audit(window, hop);
-  if (!Ledger::may_have_strangers(window, hop, slots, hop.slack) || shows_a_lie(window, hop)) return false;
+  if (!PacketBalance::may_have_strangers(window, hop, slots, hop.slack) || shows_a_lie(window, hop)) return false;
   if (records_in(hop.track.blocks(hop.to, window.slots)) <= records_of_a_thin_stretch) return true;
   const Spells blind(window.blindness_to_twins(window.to));
   const Time room = hop.slack + copy_spacing;
@@ -270,26 +272,26 @@ bool may_show_misses(Window& window, const Stretch& hop) {
 }
 
 /// A stage that sees nothing of a path's steady traffic has no flow that it otherwise sees.
-std::optional<Reason> why_all_are_strangers(Window& window, const Ledger& ledger) {
+std::optional<Reason> why_all_are_strangers(Window& window, const PacketBalance& balance) {
   const Track& track = *window.route.track;
   if (!track.blocks(window.from, {window.slots.begin, window.own_slots.end}).empty()) return std::nullopt;
   const Time begin = time_of(window.own_slots.begin);
   const Time half = (time_of(window.own_slots.end) - begin) / 2;
   std::array<size_t, 2> halves{};
   boost::unordered_flat_set<uint64_t> subnets;
-  for (const Loose& one : between(ledger.strangers(), begin, begin + 2 * half - 1)) {
+  for (const Unmatched& one : between(balance.strangers(), begin, begin + 2 * half - 1)) {
     if (one.hidden_by != nullptr || !one.account->has_addresses || one.account->is_icmp()) continue;
     ++halves[(one.at - begin) / half];
     subnets.insert(by_source_subnet(*one.account));
   }
-  if (2 * std::ranges::min(halves) < more_than_strays + ledger.missing().size() ||
+  if (2 * std::ranges::min(halves) < more_than_strays + balance.missing().size() ||
       !window.require_deep(track, window.from, window.longest_memory()))
     return std::nullopt;
   // If it has lately seen the path, they may be the stragglers of traffic that has ended, or hosts that have moved.
   const auto earlier =
       track.blocks(window.from, {window.deep_slots(window.longest_memory()).begin, window.slots.begin});
-  std::vector<const Loose*> strangers;
-  for (const Loose& one : between(ledger.strangers(), begin, begin + 2 * half - 1)) strangers.push_back(&one);
+  std::vector<const Unmatched*> strangers;
+  for (const Unmatched& one : between(balance.strangers(), begin, begin + 2 * half - 1)) strangers.push_back(&one);
   const Reason reason =
       may_have_passed_outside(window, window.from, strangers) ? Reason::inconclusive : Reason::tap_missed_packets;
   if (earlier.empty()) return is_ahead_of_its_site(window) ? Reason::clock_uncertain : reason;
@@ -300,27 +302,27 @@ std::optional<Reason> why_all_are_strangers(Window& window, const Ledger& ledger
 
 }  // namespace
 
-std::vector<const Loose*> unexplained_strangers(const Stretch& stretch, const Ledger& ledger) {
+std::vector<const Unmatched*> unexplained_strangers(const Stretch& stretch, const PacketBalance& balance) {
   std::vector<Time> delays;
   for_each_lone_crossing(stretch, stretch.slots, ClockAgreement::most_witnesses,
                          [&](const Sighting& sent, const Sighting& seen) { delays.push_back(seen.at() - sent.at()); });
   std::ranges::sort(delays);
   const Time trip = delays.empty() ? 0 : 2 * delays[delays.size() * 3 / 4] + copy_spacing + stretch.slack;
-  std::vector<const Loose*> strangers;
+  std::vector<const Unmatched*> strangers;
   // Packets that slow would go missing as well.
-  const bool may_be_late = std::cmp_less_equal(std::ranges::count(ledger.strangers(), true, &Loose::may_be_late),
-                                               long_run + like_numbers * ledger.missing().size());
+  const bool may_be_late = std::cmp_less_equal(std::ranges::count(balance.strangers(), true, &Unmatched::may_be_late),
+                                               long_run + like_numbers * balance.missing().size());
   const auto cut_short = flows_cut_short(stretch);
-  for (const Loose& one : ledger.strangers()) {
+  for (const Unmatched& one : balance.strangers()) {
     if (cut_short.contains(one.account->flow)) continue;
     const bool is_hidden =
-        one.hidden_by != nullptr && (delays.empty() || ledger.was_blind(one.at - trip, one.at + distrust));
+        one.hidden_by != nullptr && (delays.empty() || balance.was_blind(one.at - trip, one.at + distrust));
     if (!is_hidden && !(may_be_late && one.may_be_late)) strangers.push_back(&one);
   }
   return strangers;
 }
 
-bool has_mostly_lone_flows(const Ledger& ledger) { return 2 * flows_that_matched(ledger) > ledger.matched(); }
+bool has_mostly_lone_flows(const PacketBalance& balance) { return 2 * flows_that_matched(balance) > balance.matched(); }
 
 bool is_ahead_of_its_site(Window& window) {
   const Stage sibling = sibling_of(window.to);
@@ -354,40 +356,40 @@ Merging::Merging(const Stretch& stretch) {
       std::ranges::any_of(first, &Block::has_large_datagram) && std::ranges::none_of(last, &Block::has_large_datagram);
 }
 
-bool Merging::may_hold(const Loose& stranger) const {
+bool Merging::may_hold(const Unmatched& stranger) const {
   const FlowKey& flow = stranger.account->flow;
   return (merges_tcp_ && may_be_of_protocol(flow, tcp)) || (merges_udp_ && may_be_of_protocol(flow, udp));
 }
 
-std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, const Ledger& ledger,
-                                 double share_missing, const Ledger* opposite) {
-  if (ledger.strangers().empty()) return {};
-  const std::vector<const Loose*> unexplained = unexplained_strangers(stretch, ledger);
-  const std::vector<const Loose*> unedited = unedited_strangers(ledger, unexplained);
+std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, const PacketBalance& balance,
+                                 double share_missing, const PacketBalance* opposite) {
+  if (balance.strangers().empty()) return {};
+  const std::vector<const Unmatched*> unexplained = unexplained_strangers(stretch, balance);
+  const std::vector<const Unmatched*> unedited = unedited_strangers(balance, unexplained);
   // Two taps that both leak look like an edit between them. But only a leak takes a like share of what comes in.
   const double share_edited =
-      static_cast<double>(unexplained.size() - unedited.size()) / static_cast<double>(ledger.matched() + 1);
+      static_cast<double>(unexplained.size() - unedited.size()) / static_cast<double>(balance.matched() + 1);
   const bool may_both_leak = 3 * share_edited > share_missing && 3 * share_missing > share_edited &&
                              unexplained.size() >= unedited.size() + long_run;
-  const std::vector<const Loose*>& strangers = may_both_leak ? unexplained : unedited;
+  const std::vector<const Unmatched*>& strangers = may_both_leak ? unexplained : unedited;
   if (strangers.empty()) return {};
-  const LeakSigns signs(ledger, strangers);
+  const LeakSigns signs(balance, strangers);
   const NodeSet stage = window.route.stages[window.stage_of(stretch.track, stretch.from)];
   if (signs.all().empty())
-    return opposite != nullptr ? misses_among_lone_flows(ledger, strangers, stage, *opposite)
+    return opposite != nullptr ? misses_among_lone_flows(balance, strangers, stage, *opposite)
                                : std::vector<Blindness>();
-  const Detour detour = detour_of(ledger, strangers);
+  const Detour detour = detour_of(balance, strangers);
   if (detour == Detour::disguised) return {};
-  const auto share = static_cast<double>(signs.all().size()) / static_cast<double>(ledger.matched() + 1);
+  const auto share = static_cast<double>(signs.all().size()) / static_cast<double>(balance.matched() + 1);
   if (signs.nodes_of_flows() == 0 && !could_explain(share, share_missing)) return {};
-  const NodeSet named = with_their_partners(signs.nodes_of_flows(), stage, ledger);
-  std::vector<const Loose*> missed;
+  const NodeSet named = with_their_partners(signs.nodes_of_flows(), stage, balance);
+  std::vector<const Unmatched*> missed;
   std::ranges::transform(signs.all(), std::back_inserter(missed), &LeakSigns::Sign::stranger);
 
   // Each one that sampling kept stands for many.
   const bool few = missed.size() <= (window.route.network->one_in > 1 ? 1 : more_than_strays);
   size_t passed = 0;
-  for (const Account& account : ledger.accounts())
+  for (const Account& account : balance.accounts())
     passed += (account.trail.nodes & named) != 0 ? account.trail.matched.size() : 0;
   const auto could_hide = static_cast<double>(missed.size() * like_numbers * (few ? 1 : 2 * like_numbers));
   if (could_hide < std::min(share_missing, share_that_matters) * static_cast<double>(passed))
@@ -395,22 +397,23 @@ std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, c
   if (missed.empty()) return {};
   const Spells blind = recent_blindness(window, stretch);
   // Slow packets go missing as they leave, in like numbers.
-  const bool may_be_slow = !blind.empty() && missed.size() <= more_than_strays + 2 * ledger.missing().size();
+  const bool may_be_slow = !blind.empty() && missed.size() <= more_than_strays + 2 * balance.missing().size();
 
   // A few may also be the missing packets of their own direction in disguise.
-  const DelayRange delays = ledger.delays();
+  const DelayRange delays = balance.delays();
   const size_t meanwhile =
-      between(ledger.missing(), missed.front()->at - delays.most - burst_length, missed.back()->at).size();
+      between(balance.missing(), missed.front()->at - delays.most - burst_length, missed.back()->at).size();
   // So may many that are about as many, where sampling cannot pair them.
-  const bool may_be_edited = !ledger.lists_all() && missed.size() <= 2 * meanwhile && meanwhile <= 2 * strangers.size();
+  const bool may_be_edited =
+      !balance.lists_all() && missed.size() <= 2 * meanwhile && meanwhile <= 2 * strangers.size();
   const bool is_proved = !may_be_edited && !may_both_leak && detour == Detour::none && signs.are_proof() &&
                          (missed.size() > std::min(meanwhile, more_than_strays)) && !may_be_slow &&
                          !may_have_passed_outside(window, window.stage_of(stretch.track, stretch.from), missed);
   if (!is_proved && opposite != nullptr)
-    std::erase_if(missed, [moved = MovedSources(*opposite)](const Loose* one) { return moved.sent(*one); });
+    std::erase_if(missed, [moved = MovedSources(*opposite)](const Unmatched* one) { return moved.sent(*one); });
   const Merging merging(stretch);
   std::vector<Blindness> misses;
-  for (const Loose* stranger : missed) {
+  for (const Unmatched* stranger : missed) {
     const Reason reason = merging.may_hold(*stranger) ? Reason::offload
                           : is_proved                 ? Reason::tap_missed_packets
                                                       : Reason::inconclusive;
@@ -418,24 +421,25 @@ std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, c
   }
   if (share_missing > 0 && misses.size() > 1) {
     const NodeSet leaky = signs.nodes_of_flows() != 0 ? signs.nodes_of_flows() : stage;
-    const Time sound_at = shown_sound_at(ledger, leaky, misses, strangers).value_or(window.end());
+    const Time sound_at = shown_sound_at(balance, leaky, misses, strangers).value_or(window.end());
     misses.back().end = std::max(misses.back().end, sound_at - distrust);
   }
   return misses;
 }
 
-std::vector<Blindness> misses_for_other_lanes(const Window& window, const Stretch& stretch, const Ledger& ledger) {
-  std::vector<Blindness> misses = misses_in(window, stretch, ledger, 0);
+std::vector<Blindness> misses_for_other_lanes(const Window& window, const Stretch& stretch,
+                                              const PacketBalance& balance) {
+  std::vector<Blindness> misses = misses_in(window, stretch, balance, 0);
   std::erase_if(misses, [](const Blindness& miss) { return miss.reason == Reason::offload; });
   if (misses.empty()) return misses;
-  std::vector<const Loose*> in_seen_flows = unexplained_strangers(stretch, ledger);
-  std::erase_if(in_seen_flows, [](const Loose* one) { return one->account->trail.matched.empty(); });
+  std::vector<const Unmatched*> in_seen_flows = unexplained_strangers(stretch, balance);
+  std::erase_if(in_seen_flows, [](const Unmatched* one) { return one->account->trail.matched.empty(); });
   // A firewall answers in the names of hosts that the tap sees, and the odd rewritten packet finds no partner.
-  const bool are_telling = in_seen_flows.size() > long_run || std::ranges::any_of(in_seen_flows, [](const Loose* one) {
-                             return !one->account->is_rewritten;
-                           });
+  const bool are_telling =
+      in_seen_flows.size() > long_run ||
+      std::ranges::any_of(in_seen_flows, [](const Unmatched* one) { return !one->account->is_rewritten; });
   if (!are_telling) return {};
-  if (detour_of(ledger, in_seen_flows) != Detour::none || std::ranges::any_of(in_seen_flows, &Loose::is_traced))
+  if (detour_of(balance, in_seen_flows) != Detour::none || std::ranges::any_of(in_seen_flows, &Unmatched::is_traced))
     misses.clear();
   return misses;
 }
@@ -446,16 +450,16 @@ std::vector<Blindness> misses_at_entry(Window& window) {
   // Where a clock lies, every packet seems to arrive before it left.
   const ClockAgreement agreement = agreement_of(window);
   const Time lead = std::max(window.slack, -agreement.delays.least);
-  const Ledger ledger(window, stretch, lead);
+  const PacketBalance balance(window, stretch, lead);
   const Time begin = time_of(window.own_slots.begin);
   const Time end = time_of(window.own_slots.end);
-  std::vector<Blindness> misses = misses_in(window, stretch, ledger, 0);
+  std::vector<Blindness> misses = misses_in(window, stretch, balance, 0);
   const bool few = misses.size() <= more_than_strays;
   std::erase_if(misses, [&](const Blindness& miss) {
     return !miss.touches(begin, end - 1) || (few && miss.reason == Reason::inconclusive);
   });
   for (Blindness& miss : misses) miss.reason = agreement.may_lie ? Reason::clock_uncertain : miss.reason;
-  if (const std::optional<Reason> reason = why_all_are_strangers(window, ledger))
+  if (const std::optional<Reason> reason = why_all_are_strangers(window, balance))
     misses.push_back({begin, end, *reason, window.route.stages[window.from]});
   return misses;
 }
@@ -485,14 +489,14 @@ std::vector<Blindness> misses_within_site(Window& window, const std::function<do
       window.run_alike(route.stages[sibling] | route.stages[window.to], window.slots) &&
       (audit.suspected.empty() && audit.misses.empty() ? sibling != window.from && may_show_misses(window, hop)
                                                        : !shows_a_lie(window, hop))) {
-    const Ledger ledger(window, hop, hop.slack);
+    const PacketBalance balance(window, hop, hop.slack);
     // The lane's records tell a detour from a leak far sooner than the few hop samples do.
-    const Detour detour = detour_of(ledger, unexplained_strangers(hop, ledger));
+    const Detour detour = detour_of(balance, unexplained_strangers(hop, balance));
     if (detour == Detour::disguised || (detour == Detour::unseen && went_round_both_ends(window, hop))) return misses;
-    const std::vector<Blindness> own = misses_in(window, hop, ledger, share_missing());
+    const std::vector<Blindness> own = misses_in(window, hop, balance, share_missing());
     std::ranges::copy(own, std::back_inserter(misses));
     is_cleared = own.empty() && !audit.suspected.empty() &&
-                 would_show(window, ledger, audit.suspected[0].nodes, audit.share_lacked);
+                 would_show(window, balance, audit.suspected[0].nodes, audit.share_lacked);
   }
   std::ranges::copy(audit.misses, std::back_inserter(misses));
   if (!is_cleared && !audit.suspected.empty() &&

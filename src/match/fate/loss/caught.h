@@ -5,7 +5,7 @@
 // reason is `inconclusive` until those are ruled out, and only then `tap_missed_packets`.
 #pragma once
 
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 
 namespace sojourn::match {
 
@@ -13,7 +13,7 @@ namespace sojourn::match {
 inline constexpr Time distrust = 1'000'000;
 
 /// The strangers that did not leave while the first stage said that it was blind, if they took as long as most packets.
-[[nodiscard]] std::vector<const Loose*> unexplained_strangers(const Stretch& stretch, const Ledger& ledger);
+[[nodiscard]] std::vector<const Unmatched*> unexplained_strangers(const Stretch& stretch, const PacketBalance& balance);
 
 /// A clock that lies puts packets at the hop's end before its start, and the window's last ones then seem strangers.
 [[nodiscard]] bool shows_a_lie(const Window& window, const Stretch& hop);
@@ -22,7 +22,7 @@ inline constexpr Time distrust = 1'000'000;
 class Merging {
  public:
   explicit Merging(const Stretch& stretch);
-  [[nodiscard]] bool may_hold(const Loose& stranger) const;
+  [[nodiscard]] bool may_hold(const Unmatched& stranger) const;
 
  private:
   bool merges_tcp_ = false;
@@ -30,17 +30,18 @@ class Merging {
 };
 
 /// Whether most of the packets that matched are the only ones of their flows.
-[[nodiscard]] bool has_mostly_lone_flows(const Ledger& ledger);
+[[nodiscard]] bool has_mostly_lone_flows(const PacketBalance& balance);
 
 /// When the packets that the first stage of `stretch` seems to have missed passed it, in order. Lone misses count only
 /// if they could be like in number to `share_missing` of the packets. The reason is `offload` where the stage may have
-/// seen the packet merged into another. The `opposite` direction's ledger shows which hosts have moved.
-[[nodiscard]] std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, const Ledger& ledger,
-                                               double share_missing, const Ledger* opposite = nullptr);
+/// seen the packet merged into another. The `opposite` direction's balance shows which hosts have moved.
+[[nodiscard]] std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch,
+                                               const PacketBalance& balance, double share_missing,
+                                               const PacketBalance* opposite = nullptr);
 
 /// The same, if they speak for any flow. Flows that went round the stage for a while, or passed it in disguise, do not.
 [[nodiscard]] std::vector<Blindness> misses_for_other_lanes(const Window& window, const Stretch& stretch,
-                                                            const Ledger& ledger);
+                                                            const PacketBalance& balance);
 
 /// When the near stage missed packets of the second unawares, as the far stage's records show. Both must be held.
 [[nodiscard]] std::vector<Blindness> misses_at_entry(Window& window);

@@ -17,15 +17,15 @@ void LeakSigns::for_kin_of(const Account& account, auto visit) {
   if (const auto host = hosts_.find(account.host()); host != hosts_.end()) visit(host->second);
 }
 
-LeakSigns::LeakSigns(const Ledger& ledger, std::span<const Loose* const> unexplained)
-    : ledger_(ledger), unexplained_(unexplained.size()) {
-  for (const Loose* stranger : unexplained) {
-    const Loose& one = *stranger;
+LeakSigns::LeakSigns(const PacketBalance& balance, std::span<const Unmatched* const> unexplained)
+    : balance_(balance), unexplained_(unexplained.size()) {
+  for (const Unmatched* stranger : unexplained) {
+    const Unmatched& one = *stranger;
     Kin& flow = flows_[one.account];
     if (flow.strangers++ == 0) flow.first_stranger = one.at;
     ++hosts_[one.account->host()].strangers;
   }
-  for (const Account& account : ledger.accounts()) {
+  for (const Account& account : balance.accounts()) {
     const Trail& trail = account.trail;
     if (trail.matched.empty()) continue;
     for_kin_of(account, [&](Kin& kin) {
@@ -34,14 +34,14 @@ LeakSigns::LeakSigns(const Ledger& ledger, std::span<const Loose* const> unexpla
       kin.saw(trail.matched.front(), trail.matched.back());
     });
   }
-  for (const Loose& one : ledger.missing()) {
+  for (const Unmatched& one : balance.missing()) {
     for_kin_of(*one.account, [&](Kin& kin) {
       ++kin.missing;
       kin.saw(one.at, one.at);
     });
   }
   mark_moved();
-  for (const Loose* stranger : unexplained) add(*stranger);
+  for (const Unmatched* stranger : unexplained) add(*stranger);
   // Strays from anywhere hit a few known hosts by chance.
   if (of_flows_ == 0 && (signs_.size() <= more_than_strays || 2 * signs_.size() < unexplained_)) signs_.clear();
   if (spare_known_flows()) std::erase_if(signs_, [](const Sign& sign) { return !sign.is_of_flow; });
@@ -51,15 +51,15 @@ bool LeakSigns::spare_known_flows() const {
   const size_t found = std::ranges::count(signs_, true, &Sign::is_of_flow);
   if (found == signs_.size()) return false;
   // Of the packets that crossed meanwhile, those that would have been signs of their flows.
-  const Time from = signs_.front().stranger->at - ledger_.median_delay() - slot_time;
-  const Time to = signs_.back().stranger->at - ledger_.median_delay() + slot_time;
+  const Time from = signs_.front().stranger->at - balance_.median_delay() - slot_time;
+  const Time to = signs_.back().stranger->at - balance_.median_delay() + slot_time;
   size_t crossed = 0;
   size_t followed = 0;
-  for (const Account& account : ledger_.accounts()) {
+  for (const Account& account : balance_.accounts()) {
     const Trail& trail = account.trail;
     if (trail.matched.empty()) continue;
     crossed += trail.matched_within(from, to);
-    followed += trail.matched_within(from, std::min(to, trail.matched.back() - ledger_.median_delay() - 1));
+    followed += trail.matched_within(from, std::min(to, trail.matched.back() - balance_.median_delay() - 1));
   }
   return spares_known_flows(signs_.size(), found, static_cast<double>(followed) / static_cast<double>(crossed + 1));
 }
@@ -77,7 +77,7 @@ void LeakSigns::mark_moved() {
     other_strangers -= flow.strangers;
   }
   size_t other_matches = 0;
-  for (const Account& account : ledger_.accounts()) {
+  for (const Account& account : balance_.accounts()) {
     const auto flow = flows_.find(&account);
     if (flow == flows_.end() || !has_left(&account, flow->second))
       other_matches += account.trail.matched_within(since, INT64_MAX);
@@ -85,9 +85,9 @@ void LeakSigns::mark_moved() {
   for (auto& [account, flow] : flows_) flow.has_moved = other_matches > other_strangers && has_left(account, flow);
 }
 
-void LeakSigns::add(const Loose& stranger) {
+void LeakSigns::add(const Unmatched& stranger) {
   // If little else crosses, the few that do are as likely all that a bad tap sees.
-  if (stranger.is_elsewhere && like_numbers * ledger_.matched() > unexplained_) return;
+  if (stranger.is_elsewhere && like_numbers * balance_.matched() > unexplained_) return;
   const Kin& flow = flows_.at(stranger.account);
   if (flow.has_moved) return;
   for (const Kin* kin : {&flow, &std::as_const(hosts_).at(stranger.account->host())}) {
@@ -103,9 +103,9 @@ void LeakSigns::add(const Loose& stranger) {
 
 /// Whether a run of them takes the place of all matches, at about their rate. Other traffic would come beside those.
 bool LeakSigns::fill_a_hole() const {
-  const Trails all(ledger_, all_together);
+  const Trails all(balance_, all_together);
   const std::vector<Time>& matched = all.at(0).matched;
-  const auto left = [&](const Sign& sign) { return sign.stranger->at - ledger_.median_delay(); };
+  const auto left = [&](const Sign& sign) { return sign.stranger->at - balance_.median_delay(); };
   for (auto first = signs_.begin(); first != signs_.end();) {
     const auto next = std::ranges::upper_bound(matched, left(*first));
     if (next == matched.end()) return false;
@@ -128,7 +128,7 @@ bool LeakSigns::are_proof() const {
   for (const auto& [stranger, kin, is_of_flow] : signs_) {
     const Account& account = *stranger->account;
     if (!is_of_flow || stranger->is_elsewhere || account.flow.proto == packet::protocol::esp ||
-        kin->first_seen >= stranger->at - ledger_.delays().least)
+        kin->first_seen >= stranger->at - balance_.delays().least)
       continue;
     if (account.has_addresses) subnets.insert(by_source_subnet(account));
     if (subnets.size() > 1 ||

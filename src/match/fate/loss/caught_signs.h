@@ -1,7 +1,7 @@
-// Which of a ledger's strangers are signs that its first stage missed packets, and whether they prove it.
+// Which of a balance's strangers are signs that its first stage missed packets, and whether they prove it.
 #pragma once
 
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 
 namespace sojourn::match {
 
@@ -33,13 +33,13 @@ class LeakSigns {
 
   /// A stranger whose flow or host goes on passing the first stage.
   struct Sign {
-    const Loose* stranger;
+    const Unmatched* stranger;
     const Kin* kin;
     bool is_of_flow;
   };
 
-  /// `unexplained` are some of the ledger's strangers, in order.
-  LeakSigns(const Ledger& ledger, std::span<const Loose* const> unexplained);
+  /// `unexplained` are some of the balance's strangers, in order.
+  LeakSigns(const PacketBalance& balance, std::span<const Unmatched* const> unexplained);
 
   /// In order.
   [[nodiscard]] std::span<const Sign> all() const { return signs_; }
@@ -54,11 +54,11 @@ class LeakSigns {
   void for_kin_of(const Account& account, auto visit);
   /// Only stragglers of such a flow pass the stage any longer. A tap that bad would miss the other flows too.
   void mark_moved();
-  void add(const Loose& stranger);
+  void add(const Unmatched& stranger);
   [[nodiscard]] bool fill_a_hole() const;
   [[nodiscard]] bool spare_known_flows() const;
 
-  const Ledger& ledger_;
+  const PacketBalance& balance_;
   size_t unexplained_;
   // Only those that have strangers.
   boost::unordered_flat_map<const Account*, Kin> flows_;

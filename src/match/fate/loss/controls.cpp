@@ -17,7 +17,7 @@ uint64_t service_kind_of(const FlowKey& flow) {
 }
 uint64_t by_service_kind(const Account& account) { return account.has_addresses ? service_kind_of(account.flow) : 0; }
 
-/// Most services show at once that they cross, which spares the ledger.
+/// Most services show at once that they cross, which spares the balance.
 void drop_those_whose_services_cross(const Window& window, std::vector<Packet*>& suspects) {
   const Track& track = *window.route.track;
   boost::unordered_flat_set<uint64_t> open;
@@ -43,40 +43,40 @@ void drop_those_of_open_connections(const Window& window, std::vector<Packet*>& 
   std::erase_if(suspects, [&](const Packet* one) { return open.contains(one->group->flow); });
 }
 
-/// How the services of some missing packets fared in a ledger. A witness names no port, so it counts under its server.
+/// How the services of some missing packets fared in a balance. A witness names no port, so it counts under its server.
 class ServiceTrails {
  public:
-  explicit ServiceTrails(Ledger& ledger)
-      : ledger_(ledger), services_(ledger, by_service_kind), servers_(ledger, by_server) {}
+  explicit ServiceTrails(PacketBalance& balance)
+      : balance_(balance), services_(balance, by_service_kind), servers_(balance, by_server) {}
 
   [[nodiscard]] bool crossed(const Packet& packet) const {
-    const Account& account = ledger_.account_of(packet.group->flow);
+    const Account& account = balance_.account_of(packet.group->flow);
     return !services_.of(account).matched.empty() || !servers_.of(account).matched.empty();
   }
   [[nodiscard]] size_t vanished(const Packet& packet) const {
-    const Account& account = ledger_.account_of(packet.group->flow);
+    const Account& account = balance_.account_of(packet.group->flow);
     return std::max(services_.of(account).missing, servers_.of(account).missing);
   }
 
  private:
-  Ledger& ledger_;
+  PacketBalance& balance_;
   Trails services_;
   Trails servers_;
 };
 
 /// Whether nothing crossed in the window, or in a long run of packets around that time.
-bool lies_in_an_outage(const Ledger& ledger, Time sent) {
-  const std::vector<Time>& matches = ledger.all_matches();
+bool lies_in_an_outage(const PacketBalance& balance, Time sent) {
+  const std::vector<Time>& matches = balance.all_matches();
   const auto next = std::ranges::upper_bound(matches, sent);
   const Time from = next == matches.begin() ? INT64_MIN : next[-1];
   return matches.empty() ||
-         between(ledger.missing(), from, next == matches.end() ? INT64_MAX : *next).size() >= long_run;
+         between(balance.missing(), from, next == matches.end() ? INT64_MAX : *next).size() >= long_run;
 }
 
 /// Makes unknown the suspects whose flows may arrive changed, and takes them out. False if the verdict must be tried
 /// again, with deep slots.
-bool excuse_those_of_changed_flows(Window& window, SpecimenComparison& specimens, const std::function<Ledger&()>& forth,
-                                   std::vector<Packet*>& suspects) {
+bool excuse_those_of_changed_flows(Window& window, SpecimenComparison& specimens,
+                                   const std::function<PacketBalance&()>& forth, std::vector<Packet*>& suspects) {
   std::optional<ServiceTrails> trails;
   std::optional<SpecimenComparison> deep;
   for (Packet* packet : suspects) {
@@ -95,7 +95,7 @@ bool excuse_those_of_changed_flows(Window& window, SpecimenComparison& specimens
     if (!window.require_deep(*window.route.track, window.from)) return false;
     if (!deep) deep.emplace(window, window.deep_slots());
     if (!deep->show_that_its_flow_crosses(*packet) && deep->change_in_flow_of(*packet) != FlowChange::none)
-      packet->give_up(Reason::inconclusive, window.route.stages[window.to]);
+      packet->mark_unknown(Reason::inconclusive, window.route.stages[window.to]);
   }
   std::erase_if(suspects, [](const Packet* packet) { return packet->fate == Fate::unknown; });
   return true;
@@ -110,11 +110,11 @@ uint64_t by_tcp_server(const Account& account) {
 }
 
 /// When each server's strangers came, in order, if some of its packets also went missing in their direction.
-boost::unordered_flat_map<uint64_t, std::vector<Time>> strangers_in_place(const Ledger& ledger) {
+boost::unordered_flat_map<uint64_t, std::vector<Time>> strangers_in_place(const PacketBalance& balance) {
   boost::unordered_flat_set<uint64_t> lacking;
-  for (const Loose& one : ledger.unarrived()) lacking.insert(by_tcp_server(*one.account));
+  for (const Unmatched& one : balance.unarrived()) lacking.insert(by_tcp_server(*one.account));
   boost::unordered_flat_map<uint64_t, std::vector<Time>> strangers;
-  for (const Loose& one : ledger.strangers()) {
+  for (const Unmatched& one : balance.strangers()) {
     const uint64_t server = by_tcp_server(*one.account);
     if (server != 0 && lacking.contains(server) && !one.is_traced && one.hidden_by == nullptr)
       strangers[server].push_back(one.at);
@@ -149,7 +149,7 @@ bool far_stage_lists_servers(const Window& window) {
 
 }  // namespace
 
-void excuse_without_a_control(Window& window, const std::function<Ledger&()>& forth, std::span<Packet> packets) {
+void excuse_without_a_control(Window& window, const std::function<PacketBalance&()>& forth, std::span<Packet> packets) {
   std::vector<Packet*> suspects = those_drawn_anew(window, packets);
   if (suspects.empty()) return;
   SpecimenComparison specimens(window, window.slots);
@@ -157,28 +157,28 @@ void excuse_without_a_control(Window& window, const std::function<Ledger&()>& fo
   if (!excuse_those_of_changed_flows(window, specimens, forth, suspects)) return;
   drop_those_whose_services_cross(window, suspects);
   if (suspects.empty() || forth().lists_all()) return;
-  Ledger& ledger = forth();
-  const ServiceTrails usual(ledger);
+  PacketBalance& balance = forth();
+  const ServiceTrails usual(balance);
   std::erase_if(suspects, [&](const Packet* packet) {
     return usual.crossed(*packet) || usual.vanished(*packet) >= long_run ||
-           lies_in_an_outage(ledger, packet->sent->at()) || specimens.show_that_nothing_came_for(*packet, ledger);
+           lies_in_an_outage(balance, packet->sent->at()) || specimens.show_that_nothing_came_for(*packet, balance);
   });
   if (!suspects.empty()) drop_those_of_open_connections(window, suspects);
-  if (suspects.empty() || !drop_those_not_traced(window, ledger.delays().most + usual_longest_delay, suspects)) return;
+  if (suspects.empty() || !drop_those_not_traced(window, balance.delays().most + usual_longest_delay, suspects)) return;
   // Reading far back fetches input from disk, so it comes last.
-  const std::unique_ptr<Ledger> earlier = suspects.empty() ? nullptr : ledger.far_back(false);
+  const std::unique_ptr<PacketBalance> earlier = suspects.empty() ? nullptr : balance.far_back(false);
   if (!earlier) return;
   const ServiceTrails deep(*earlier);
   // A stranger may show that the path has since moved onto such a device.
-  const bool is_as_before = ledger.strangers().empty();
+  const bool is_as_before = balance.strangers().empty();
   std::erase_if(suspects, [&](const Packet* packet) {
     return (is_as_before && deep.crossed(*packet)) || deep.vanished(*packet) >= long_run;
   });
-  for (Packet* packet : suspects) packet->give_up(Reason::inconclusive, window.route.stages[window.to]);
+  for (Packet* packet : suspects) packet->mark_unknown(Reason::inconclusive, window.route.stages[window.to]);
 }
 
-void excuse_split_connections(const Window& window, const std::function<Ledger&()>& forth,
-                              const std::function<Ledger&()>& back, std::span<Packet> packets) {
+void excuse_split_connections(const Window& window, const std::function<PacketBalance&()>& forth,
+                              const std::function<PacketBalance&()>& back, std::span<Packet> packets) {
   const auto is_suspect = [&](const Packet& packet) {
     return packet.fate == Fate::missing && window.route.track->flow(packet.group->flow).proto == tcp &&
            forth().account_of(packet.group->flow).trail.matched.empty();
@@ -199,11 +199,12 @@ void excuse_split_connections(const Window& window, const std::function<Ledger&(
     };
     if (servers_forth.at(server).matched.empty() && servers_back.at(server).matched.empty() &&
         std::ranges::any_of(strangers, has_some_about_then))
-      packet.give_up(Reason::inconclusive, window.route.stages[window.to]);
+      packet.mark_unknown(Reason::inconclusive, window.route.stages[window.to]);
   }
 }
 
-void excuse_servers_between(const Window& window, const std::function<Ledger&()>& forth, std::span<Packet> packets) {
+void excuse_servers_between(const Window& window, const std::function<PacketBalance&()>& forth,
+                            std::span<Packet> packets) {
   const ServerSet heard = servers_heard_at(window, window.from, {window.own_slots.begin - 1, window.slots.end});
   if (heard.none() || !far_stage_lists_servers(window)) return;
   const ServerSet only_near = heard & ~servers_heard_at(window, window.to, window.slots);
@@ -212,7 +213,7 @@ void excuse_servers_between(const Window& window, const std::function<Ledger&()>
     if (packet.fate == Fate::missing && flow.dst_port < flow.src_port &&
         only_near[packet::place_of(flow.dst, packet::host_place) % only_near.size()] &&
         forth().account_of(packet.group->flow).trail.matched.empty())
-      packet.give_up(Reason::inconclusive, window.route.stages[window.to]);
+      packet.mark_unknown(Reason::inconclusive, window.route.stages[window.to]);
   }
 }
 

@@ -194,7 +194,7 @@ void excuse_counted_through(const Window& window, std::span<Packet> packets) {
   for (Packet& packet : packets) {
     if (packet.fate == Fate::missing && packet.group->within(window.to, window.slots).empty() &&
         counts.lack_nothing_around(*packet.sent))
-      packet.give_up(Reason::inconclusive, window.route.stages[window.to]);
+      packet.mark_unknown(Reason::inconclusive, window.route.stages[window.to]);
   }
 }
 

@@ -62,9 +62,10 @@ enum class Kind : uint8_t { lane_tunnel, strangers, likely_tunnel, new_tunnel, o
 /// Sets one kind of cover against the missing packets.
 class Weighing {
  public:
-  Weighing(const Window& window, const Ledger& ledger, std::span<Suspect> suspects, Kind kind, const Volume& cover)
-      : window_(window), ledger_(ledger), suspects_(suspects), kind_(kind), cover_(cover) {
-    for (const Suspect& one : suspects_) missing_.add(one.at, ledger_.weight_of(one));
+  Weighing(const Window& window, const PacketBalance& balance, std::span<Suspect> suspects, Kind kind,
+           const Volume& cover)
+      : window_(window), balance_(balance), suspects_(suspects), kind_(kind), cover_(cover) {
+    for (const Suspect& one : suspects_) missing_.add(one.at, balance_.weight_of(one));
     find_high_spell();
     find_taken_flows();
     give_alibis();
@@ -77,8 +78,8 @@ class Weighing {
     Sum others;
     Sum open_in_outage;
     for (const Suspect& one : suspects_) {
-      if (one.in_outage && is_open(one)) open_in_outage.add(ledger_.weight_of(one));
-      if (!one.in_outage) (is_open(one) ? open : others).add(ledger_.weight_of(one));
+      if (one.in_outage && is_open(one)) open_in_outage.add(balance_.weight_of(one));
+      if (!one.in_outage) (is_open(one) ? open : others).add(balance_.weight_of(one));
     }
     const double spare = cover_.total() - open.packets;
     // What is left over shows that it takes packets of any flow, as a balancer over two ways does.
@@ -86,7 +87,7 @@ class Weighing {
                            spare >= 2 * noise_in(cover_.total()) + more_than_strays * cover_.grain() &&
                            std::abs(spare - others.packets) <= 2 * noise_in(spare) + spare / like_numbers;
     // In an outage any few frames pass for the lane's tunnel, since it lacks a packet for each.
-    const bool are_strays = (cover_.blur > 0 || ledger_.matched() == 0) && cover_.total() < more_than_strays &&
+    const bool are_strays = (cover_.blur > 0 || balance_.matched() == 0) && cover_.total() < more_than_strays &&
                             open_in_outage.count > 0 && !could_hold(cover_.total(), open_in_outage);
     // Repeats are in no sum, and may be all that the lane's tunnel took.
     const bool is_enough =
@@ -96,9 +97,9 @@ class Weighing {
     // Ordinary loss takes the packets that nothing speaks for no more often than the others.
     const size_t exposed = exposed_matches();
     const double odds = static_cast<double>(std::min(others.count - stopped_, others_in_short_runs()) + 1) /
-                        static_cast<double>(ledger_.matched() - exposed + presumed_matches);
+                        static_cast<double>(balance_.matched() - exposed + presumed_matches);
     const bool is_at_work = takes_any || is_shown_by(open, odds * static_cast<double>(exposed + flow_ends_ + 1));
-    const auto hosts = Trails(ledger_, by_host);
+    const auto hosts = Trails(balance_, by_host);
     boost::unordered_flat_map<const Account*, size_t> open_by_flow;
     boost::unordered_flat_map<uint64_t, size_t> open_by_host;
     for (const Suspect& one : suspects_) {
@@ -107,7 +108,7 @@ class Weighing {
       ++open_by_host[one.account->host()];
     }
     // A VPN gets no credit for the packets that strangers account for.
-    const bool is_needed = cover_.blur == 0 || 2 * ledger_.strangers().size() < open.count;
+    const bool is_needed = cover_.blur == 0 || 2 * balance_.strangers().size() < open.count;
     const bool had_many = is_needed && open_by_flow.size() >= more_than_strays;
     // Of a flow that never crosses, or of its host if that does not either.
     const auto run_of = [&](const Account& flow) -> size_t {
@@ -116,7 +117,7 @@ class Weighing {
     };
     const auto is_singled_out = [&](size_t run) {
       return is_beyond_chance(run, 2 * std::max(odds, least_odds),
-                              1e-3 / static_cast<double>(ledger_.accounts().size()));
+                              1e-3 / static_cast<double>(balance_.accounts().size()));
     };
     const auto has_weak_alibi = [&](const Suspect& one) {
       return takes_any && !one.in_outage && !spares(one.account->trail) && came_in_time(one.at);
@@ -125,7 +126,7 @@ class Weighing {
     for (Suspect& one : suspects_) {
       const size_t run = run_of(*one.account);
       // Where nothing crosses, every flow may seem to be one that the lane's tunnel had.
-      if (one.outnumbers_cover && are_strays && cover_.blur == 0 && ledger_.matched() == 0) continue;
+      if (one.outnumbers_cover && are_strays && cover_.blur == 0 && balance_.matched() == 0) continue;
       // In an outage that it is too thin to hold, it keeps only the flows that it had, or short ones if it had many.
       if (one.outnumbers_cover && (run == 0 || !is_needed) && (!had_many || !one.account->trail.matched.empty()))
         continue;
@@ -149,8 +150,8 @@ class Weighing {
     boost::unordered_flat_map<std::pair<const Account*, bool>, size_t> uncovered;
     boost::unordered_flat_map<const Account*, double> absent;
     for (const Suspect& one : suspects_) {
-      if (one.is_unlisted || !is_gone(one) || ledger_.gap_around(one.at) >= slot_time) continue;
-      if (one.account->trail.matched.empty()) absent[one.account] += ledger_.weight_of(one);
+      if (one.is_unlisted || !is_gone(one) || balance_.gap_around(one.at) >= slot_time) continue;
+      if (one.account->trail.matched.empty()) absent[one.account] += balance_.weight_of(one);
       if (!came_in_time(one.at) || absent[one.account] > 2 * cover_.total()) ++uncovered[run_of(one)];
     }
     std::vector<Suspect> rest;
@@ -162,7 +163,7 @@ class Weighing {
   }
 
  private:
-  /// Of some missing packets: how many the ledger has, and how many they stand for.
+  /// Of some missing packets: how many the balance has, and how many they stand for.
   struct Sum {
     size_t count = 0;
     double packets = 0;
@@ -195,8 +196,8 @@ class Weighing {
   /// Without those whose packets may have left while the near stage was blind.
   [[nodiscard]] double accountable_frames() const {
     double frames = 0;
-    for (Slot slot = ledger_.slots().begin; slot < ledger_.slots().end; ++slot) {
-      if (!ledger_.was_blind(time_of(slot) - delay_, time_of(slot + 1) - delay_))
+    for (Slot slot = balance_.slots().begin; slot < balance_.slots().end; ++slot) {
+      if (!balance_.was_blind(time_of(slot) - delay_, time_of(slot + 1) - delay_))
         frames += cover_.within(time_of(slot), time_of(slot + 1));
     }
     return frames;
@@ -206,20 +207,20 @@ class Weighing {
   /// not in it, so if the rest are far too few, it is as likely a third site's.
   [[nodiscard]] bool is_the_lanes_own(Sum open) const {
     if (kind_ != Kind::lane_tunnel && kind_ != Kind::likely_tunnel) return false;
-    for (const Loose& one : ledger_.missing_repeats()) open.add(ledger_.weight_of(one));
-    // Its first frames prove nothing either way, since their packets may have left before the ledger's slots.
-    const double later = cover_.within(time_of(ledger_.slots().begin) + delay_ + one_second, window_.end());
+    for (const Unmatched& one : balance_.missing_repeats()) open.add(balance_.weight_of(one));
+    // Its first frames prove nothing either way, since their packets may have left before the balance's slots.
+    const double later = cover_.within(time_of(balance_.slots().begin) + delay_ + one_second, window_.end());
     const auto lacks_alibi = [](const Suspect& one) { return one.alibi == Alibi::none; };
     const bool later_ones_fit =
-        later > 0 && later <= ledger_.frames_for_each() * open.packets && std::ranges::all_of(suspects_, lacks_alibi);
+        later > 0 && later <= balance_.frames_for_each() * open.packets && std::ranges::all_of(suspects_, lacks_alibi);
     return !cover_.is_outside || later_ones_fit ||
-           accountable_frames() <= like_numbers * ledger_.frames_for_each() * (open.packets + ledger_.weight_of({}));
+           accountable_frames() <= like_numbers * balance_.frames_for_each() * (open.packets + balance_.weight_of({}));
   }
 
   /// Most sites have a VPN or other lanes' tunnels, and any lane has strays. So those count only if ordinary loss would
   /// not do, which takes less if they are new and about as many as the missing packets.
   [[nodiscard]] bool is_shown_by(Sum open, double expected) const {
-    if (ledger_.matched() == 0 || is_the_lanes_own(open)) return true;
+    if (balance_.matched() == 0 || is_the_lanes_own(open)) return true;
     const bool are_alike = open.packets <= 2 * cover_.total() && cover_.total() <= like_numbers * open.packets;
     if (are_alike && kind_ == Kind::strangers && open.count >= long_run) return true;
     if (kind_ >= Kind::new_tunnel) open.count -= open_in_bursts();
@@ -234,7 +235,7 @@ class Weighing {
   /// A long run with no match in it is an outage, though cover that comes just after it keeps it from being marked so.
   /// Taken whole for ordinary loss, it would explain away all that the cover holds.
   [[nodiscard]] size_t others_in_short_runs() const {
-    const std::vector<Time>& matches = ledger_.all_matches();
+    const std::vector<Time>& matches = balance_.all_matches();
     boost::unordered_flat_map<ptrdiff_t, size_t> runs;
     return std::ranges::count_if(suspects_, [&](const Suspect& one) {
       return !one.in_outage && !is_open(one) &&
@@ -244,7 +245,7 @@ class Weighing {
 
   /// A burst takes packets of any flow. So those between two lost ones, with no match among them, are no sign of cover.
   [[nodiscard]] size_t open_in_bursts() const {
-    const std::vector<Time>& matches = ledger_.all_matches();
+    const std::vector<Time>& matches = balance_.all_matches();
     boost::unordered_flat_map<ptrdiff_t, std::array<size_t, 2>> runs;
     for (const Suspect& one : suspects_) {
       if (one.in_outage || one.is_unlisted) continue;
@@ -262,7 +263,7 @@ class Weighing {
       const Time room = cover_.blur + copy_spacing + window_.slack;
       return cover_.within(sent + delay_ - room, sent + delay_ + room + copy_spacing) > 0;
     };
-    const std::vector<Time>& others = ledger_.all_matches();
+    const std::vector<Time>& others = balance_.all_matches();
     double luck = 1;
     const double share =
         static_cast<double>(std::ranges::count_if(others, has_frame) + 1) / static_cast<double>(others.size() + 1);
@@ -278,7 +279,7 @@ class Weighing {
   [[nodiscard]] bool came_in_time(Time sent) const {
     const double unsampled = is_sampled_ ? 2 * long_run * cover_.grain() / peak_ : 0;
     const Time room = window_.slack + cover_.blur + batch::witness_step_us + static_cast<Time>(unsampled * one_second);
-    const Time longest = cover_.is_near ? 0 : std::min(ledger_.delays().most + one_second, window_.loss_wait);
+    const Time longest = cover_.is_near ? 0 : std::min(balance_.delays().most + one_second, window_.loss_wait);
     return cover_.within(sent - room, sent + longest + room) > 0 ||
            cover_.unsampled.sum(
                {slot_holding(sent - window_.slack), slot_holding(sent + longest + window_.slack) + 1}) > 0;
@@ -291,7 +292,7 @@ class Weighing {
   /// Cover a second, just before a match or after it. A tunnel may be the slower way, and outlast its packets' leaving.
   [[nodiscard]] double level_beside(Time match, bool is_before) const {
     const Time edge = match + delay_ + (is_before ? -cover_.blur : cover_.blur + one_second / 2);
-    const Time left = is_before ? edge - time_of(ledger_.slots().begin) : window_.end() - edge;
+    const Time left = is_before ? edge - time_of(balance_.slots().begin) : window_.end() - edge;
     const Time room = time_of(std::max<Slot>(slot_holding(left + slot_time / 2), 1));
     const auto over = [&](Time span) {
       const double packets = is_before ? cover_.within(edge - span, edge) : cover_.within(edge, edge + span);
@@ -313,7 +314,7 @@ class Weighing {
   [[nodiscard]] bool crosses(const Trail& flow, Time sent) const {
     // A match may seem to have left before a failover that it followed: it may be that of a twin which passed for its
     // copy, and a witness's time is rounded down.
-    const Time doubt = copy_spacing + (ledger_.has_witnesses() ? 2 * batch::witness_step_us : 0);
+    const Time doubt = copy_spacing + (balance_.has_witnesses() ? 2 * batch::witness_step_us : 0);
     const auto before = flow.matches_around(sent - doubt).first;
     const auto after = flow.matches_around(sent).second;
     return (before && after && *after - *before < slot_time && !taken_.contains(&flow)) ||
@@ -322,7 +323,7 @@ class Weighing {
 
   /// The lane's matches on either side of a time. The first and last missing packets stand in for those.
   [[nodiscard]] std::pair<Time, Time> gap_at(Time sent) const {
-    const std::vector<Time>& matches = ledger_.all_matches();
+    const std::vector<Time>& matches = balance_.all_matches();
     const auto next = std::ranges::upper_bound(matches, sent);
     return {next != matches.begin() ? next[-1] : suspects_.front().at,
             next != matches.end() ? *next : suspects_.back().at};
@@ -358,7 +359,7 @@ class Weighing {
 
   void find_high_spell() {
     constexpr Time step = slot_time / 4;
-    const Time begin = time_of(ledger_.slots().begin);
+    const Time begin = time_of(balance_.slots().begin);
     for (Time at = begin; at < window_.end(); at += step) peak_ = std::max(peak_, cover_.within(at, at + one_second));
     const double high = std::max({(peak_ - noise_in(peak_)) / 2, 0.75 * peak_ - 2 * noise_in(peak_), 0.0});
     for (Time at = begin; at < window_.end(); at += step) {
@@ -415,7 +416,7 @@ class Weighing {
     };
     std::array<Volume, 2> gone;  // Those in outages apart.
     for (const Suspect& one : suspects_) {
-      if (has_stopped(one)) gone[one.in_outage ? 1 : 0].add(one.at, ledger_.weight_of(one));
+      if (has_stopped(one)) gone[one.in_outage ? 1 : 0].add(one.at, balance_.weight_of(one));
     }
     boost::unordered_flat_set<std::tuple<const Account*, bool, bool>> cut_short;
     for (const Suspect& one : suspects_) {
@@ -424,7 +425,7 @@ class Weighing {
     flow_ends_ = kind_ >= Kind::old_tunnel ? cut_short.size() : 0;
     for (Suspect& one : suspects_) {
       const double packets = gone[one.in_outage ? 1 : 0].most_in_a_second_beside(one.at);
-      const bool is_gone = has_stopped(one) && packets >= like_numbers * ledger_.weight_of(one);
+      const bool is_gone = has_stopped(one) && packets >= like_numbers * balance_.weight_of(one);
       const Trail& flow = one.account->trail;
       // After a long outage, the window has too little left to show that the cover stays high.
       const bool resumes = one.in_outage && !one.outnumbers_cover && flow.matched_after(one.at) && has_run_dry(one.at);
@@ -437,7 +438,7 @@ class Weighing {
 
   /// Frames that begin to come before anything crosses again hold packets that left during the outage.
   [[nodiscard]] bool may_outlast_the_outage(Time sent) const {
-    const Time resumed = sent < ledger_.last_match() ? gap_at(sent).second : window_.end();
+    const Time resumed = sent < balance_.last_match() ? gap_at(sent).second : window_.end();
     const Time until = std::min(sent + one_second, resumed - cover_.blur - copy_spacing - window_.slack);
     const double frames = cover_.within(sent + delay_, until + delay_);
     return frames >= more_than_strays * cover_.grain() && like_numbers * frames >= missing_.within(sent, until) &&
@@ -446,7 +447,7 @@ class Weighing {
 
   /// An outage may run on from a spell in a tunnel, or into one. So it ends where the cover is ample.
   void find_outages() const {
-    mark_outages(ledger_, suspects_, [&](Time from, Time to) { return outage_in(from, to); });
+    mark_outages(balance_, suspects_, [&](Time from, Time to) { return outage_in(from, to); });
     for (Suspect& one : suspects_) {
       if (!one.in_outage) continue;
       // The lane's own tunnel may be the slower way, and so meet an outage at another time.
@@ -468,7 +469,7 @@ class Weighing {
         if (one.alibi == Alibi::outage) one.alibi = Alibi::none;
       }
       // A second of thin cover would pass for ample beside a brief outage.
-      if (!one.outnumbers_cover || ledger_.gap_around(one.at) < one_second) continue;
+      if (!one.outnumbers_cover || balance_.gap_around(one.at) < one_second) continue;
       const double packets = missing_.most_in_a_second_beside(one.at);
       if (packets >= long_run && 2 * cover_.most_in_a_second_beside(one.at + delay_) >= packets)
         one.in_outage = one.outnumbers_cover = false;
@@ -478,9 +479,9 @@ class Weighing {
   /// For a long gap between matches.
   [[nodiscard]] Outage outage_in(Time from, Time to) const {
     Sum missing;
-    for (const Suspect& one : between(suspects_, from, to)) missing.add(ledger_.weight_of(one));
+    for (const Suspect& one : between(suspects_, from, to)) missing.add(balance_.weight_of(one));
     const Time span = to - from - 2 * cover_.blur;
-    const Time rest = window_.end() - time_of(ledger_.slots().begin) - span;
+    const Time rest = window_.end() - time_of(balance_.slots().begin) - span;
     const double during = like_numbers * cover_.within(from + delay_ + cover_.blur, to + delay_ - cover_.blur);
     const bool stops =
         during < missing.packets &&
@@ -496,7 +497,7 @@ class Weighing {
   /// How many matched packets would have had no alibi, had they been lost.
   [[nodiscard]] size_t exposed_matches() const {
     size_t exposed = 0;
-    for (const Account& flow : ledger_.accounts()) {
+    for (const Account& flow : balance_.accounts()) {
       if (spares(flow.trail)) continue;
       exposed += std::ranges::count_if(flow.trail.matched,
                                        [&](Time sent) { return !crosses(flow.trail, sent) && came_in_time(sent); });
@@ -505,7 +506,7 @@ class Weighing {
   }
 
   const Window& window_;
-  const Ledger& ledger_;
+  const PacketBalance& balance_;
   const std::span<Suspect> suspects_;
   const Kind kind_;
   const Volume& cover_;
@@ -518,35 +519,35 @@ class Weighing {
   double peak_ = 1;     // A second.
   Time high_from_ = window_.end();
   Time high_until_ = 0;
-  const Time delay_ = cover_.is_near ? 0 : ledger_.median_delay();
-  const bool is_sampled_ = cover_.blur == 0 && !ledger_.lists_all();
+  const Time delay_ = cover_.is_near ? 0 : balance_.median_delay();
+  const bool is_sampled_ = cover_.blur == 0 && !balance_.lists_all();
   const double most_lost_for_each_ = kind_ == Kind::lane_tunnel ? like_numbers * like_numbers : like_numbers;
 };
 
 /// Those that the cover may have held. A busy subnet that has moved, or is down, must not make a tunnel seem too thin.
-std::vector<Suspect> covered_by(const Window& window, const Ledger& ledger, std::span<Suspect> suspects, Kind kind,
-                                const Volume& cover) {
+std::vector<Suspect> covered_by(const Window& window, const PacketBalance& balance, std::span<Suspect> suspects,
+                                Kind kind, const Volume& cover) {
   std::vector<Suspect> covered;
-  const Weighing weighing(window, ledger, suspects, kind, cover);
+  const Weighing weighing(window, balance, suspects, kind, cover);
   for (const Suspect* one : weighing.covered()) covered.push_back(*one);
   if (kind != Kind::lane_tunnel && kind != Kind::new_tunnel) return covered;
   std::vector<Suspect> rest = weighing.without_flows_gone_anyway();
   if (rest.size() == suspects.size()) return covered;
-  for (const Suspect* one : Weighing(window, ledger, rest, kind, cover).covered()) covered.push_back(*one);
+  for (const Suspect* one : Weighing(window, balance, rest, kind, cover).covered()) covered.push_back(*one);
   return covered;
 }
 
-void excuse_by_strangers(const Window& window, Ledger& ledger, const Ledger& back, bool clocks_may_lie,
+void excuse_by_strangers(const Window& window, PacketBalance& balance, const PacketBalance& back, bool clocks_may_lie,
                          std::span<Packet> packets) {
   const MovedSources moved(back);
-  const Trails servers(ledger, by_server);
-  std::vector<const Loose*> strangers;
+  const Trails servers(balance, by_server);
+  std::vector<const Unmatched*> strangers;
   // What arrives by one circuit is no packet that left by another.
   NodeSet exits = 0;
   for (const Packet& packet : packets) exits |= may_be_disguised(window, packet) ? only(packet.sent->node) : 0;
   NodeSet reach = 0;
   for_each_node(exits, [&](Node exit) { reach |= reach_of(window.route, exit); });
-  for (const Loose& one : ledger.strangers()) {
+  for (const Unmatched& one : balance.strangers()) {
     if (!reach.contains(one.node)) continue;
     const bool is_explained = !one.account->trail.matched.empty() && (one.hidden_by != nullptr || one.may_be_late);
     // A proxy's outer subnet looks as if it had moved, but its servers' own packets go missing.
@@ -555,56 +556,57 @@ void excuse_by_strangers(const Window& window, Ledger& ledger, const Ledger& bac
     if (!one.is_traced && !is_explained && !has_moved) strangers.push_back(&one);
   }
   if (strangers.empty()) return;
-  std::vector<Suspect> suspects = suspects_of(window, ledger, packets);
-  const Excuse excuse = [&](const Suspect& one, const Loose& stranger, bool is_proved) {
+  std::vector<Suspect> suspects = suspects_of(window, balance, packets);
+  const Excuse excuse = [&](const Suspect& one, const Unmatched& stranger, bool is_proved) {
     if (stranger.hidden_by != nullptr && !is_proved)
-      return one.give_up(stranger.hidden_by->reason, stranger.hidden_by->nodes);
+      return one.mark_unknown(stranger.hidden_by->reason, stranger.hidden_by->nodes);
     const Reason reason = is_proved ? Reason::packets_rewritten : Reason::inconclusive;
-    one.give_up(clocks_may_lie ? Reason::clock_uncertain : reason, only(stranger.node));
+    one.mark_unknown(clocks_may_lie ? Reason::clock_uncertain : reason, only(stranger.node));
   };
   // If nothing crosses between two files, their clocks may be far apart, and the strangers of another time.
-  const bool may_be_apart = ledger.matched() == 0 && back.matched() == 0 &&
+  const bool may_be_apart = balance.matched() == 0 && back.matched() == 0 &&
                             at_source(window.from) != at_source(window.to) && has_unchecked_sources(window);
-  excuse_edited(window, ledger, strangers, suspects, [&](const Suspect& one, const Loose& stranger, bool is_proved) {
-    excuse(one, stranger, is_proved && !may_be_apart);
-  });
+  excuse_edited(window, balance, strangers, suspects,
+                [&](const Suspect& one, const Unmatched& stranger, bool is_proved) {
+                  excuse(one, stranger, is_proved && !may_be_apart);
+                });
   for (const Kind kind : {Kind::lane_tunnel, Kind::strangers}) {
-    std::vector<const Loose*> some;
+    std::vector<const Unmatched*> some;
     Volume cover;
-    for (const Loose* one : strangers) {
+    for (const Unmatched* one : strangers) {
       const Account& flow = *one->account;
       if (kind == Kind::lane_tunnel ? !flow.is_tunnel : flow.is_tunnel || flow.is_icmp() || !flow.trail.matched.empty())
         continue;
       some.push_back(one);
-      cover.add(one->at, ledger.weight_of(*one));
+      cover.add(one->at, balance.weight_of(*one));
     }
     if (some.empty()) continue;
     if (kind == Kind::lane_tunnel && esp_frames(*window.route.track, window.from, window.slots).peak() == 0)
       cover.unsampled = esp_frames(*window.route.track, window.to, window.slots);
     // What edits TCP in place carries no other protocol.
-    const auto is_no_tcp = [](const Loose* one) { return !one->account->is_tcp(); };
-    if (some.size() >= long_run && std::ranges::none_of(some, is_no_tcp) && shows_tcp_edited(ledger)) {
+    const auto is_no_tcp = [](const Unmatched* one) { return !one->account->is_tcp(); };
+    if (some.size() >= long_run && std::ranges::none_of(some, is_no_tcp) && shows_tcp_edited(balance)) {
       auto& flows = cover.flows.emplace();
-      for (const Account& flow : ledger.accounts()) {
+      for (const Account& flow : balance.accounts()) {
         if (flow.is_tcp()) flows.insert(&flow.trail);
       }
     }
-    const std::vector<Suspect> covered = covered_by(window, ledger, suspects, kind, cover);
+    const std::vector<Suspect> covered = covered_by(window, balance, suspects, kind, cover);
     // The strangers of a tunnel that the near stage sees may be its misses.
-    const auto begins_between = [](const Loose* one) { return one->account->trail.matched.empty(); };
+    const auto begins_between = [](const Unmatched* one) { return one->account->trail.matched.empty(); };
     const bool is_proved = kind == Kind::lane_tunnel &&
                            std::cmp_greater_equal(std::ranges::count_if(some, begins_between), more_than_strays);
     for (const Suspect& one : covered) excuse(one, *some.front(), is_proved);
-    if (covered.empty()) pair_off(ledger, some, suspects, excuse);
+    if (covered.empty()) pair_off(balance, some, suspects, excuse);
   }
 }
 
 /// Without those that a tunnel did not take, or that say nothing of one. `back` is given for old tunnels.
-std::vector<Suspect> suspects_for_a_tunnel(const Window& window, Ledger& ledger, const Ledger* back,
+std::vector<Suspect> suspects_for_a_tunnel(const Window& window, PacketBalance& balance, const PacketBalance* back,
                                            bool may_be_one_way, std::span<Packet> packets) {
   // A traceroute loses packets for a reason of its own, and pings that never arrive may be a router's.
   boost::unordered_flat_set<const Account*> expiring;
-  for (const FlowId flow : flows_that_may_expire(window)) expiring.insert(&ledger.account_of(flow));
+  for (const FlowId flow : flows_that_may_expire(window)) expiring.insert(&balance.account_of(flow));
   // An old tunnel would take a flow's answers too, unless its frames show otherwise.
   boost::unordered_flat_set<uint64_t> answered;
   const Time second = time_of(window.own_slots.begin);
@@ -614,24 +616,24 @@ std::vector<Suspect> suspects_for_a_tunnel(const Window& window, Ledger& ledger,
         answered.insert(tags_of(reversed(answer.flow)));
     }
   }
-  std::vector<Suspect> suspects = suspects_of(window, ledger, packets);
+  std::vector<Suspect> suspects = suspects_of(window, balance, packets);
   std::erase_if(suspects, [&](const Suspect& one) {
     const Account& flow = *one.account;
     return flow.trail.matched.empty() && (answered.contains(flow.has_addresses ? tags_of(flow.flow) : flow.name) ||
                                           (one.packet == nullptr && (expiring.contains(&flow) || flow.is_icmp())));
   });
-  if (back != nullptr) leave_out_plain_groups(window, ledger, suspects);
+  if (back != nullptr) leave_out_plain_groups(window, balance, suspects);
   return suspects;
 }
 
 /// What came from outside to the ends of the flows that lose packets, as a proxy's or a scrubbing NAT's frames do.
-Volume visitors_of(const Window& window, const Ledger& ledger) {
+Volume visitors_of(const Window& window, const PacketBalance& balance) {
   constexpr int untagged_bits = 16;
-  const std::map<uint32_t, Series> ends = frames_by_end(window, window.to, ledger.slots());
+  const std::map<uint32_t, Series> ends = frames_by_end(window, window.to, balance.slots());
   boost::unordered_flat_set<const Trail*> flows;
   boost::unordered_flat_set<uint32_t> counted;
-  Series frames(ledger.slots());
-  for (const Account& flow : ledger.accounts()) {
+  Series frames(balance.slots());
+  for (const Account& flow : balance.accounts()) {
     // A witness has only the leading bits of its server's end.
     auto end = flow.has_addresses ? ends.find(end_of(flow.flow, packet::Side::destination))
                                   : ends.lower_bound(flow.server << untagged_bits);
@@ -639,17 +641,18 @@ Volume visitors_of(const Window& window, const Ledger& ledger) {
     if (end == ends.end() || (!flow.has_addresses && end->first >> untagged_bits != flow.server)) continue;
     flows.insert(&flow.trail);
     if (flow.trail.missing == 0 || !counted.insert(end->first).second) continue;
-    for (Slot slot = ledger.slots().begin; slot < ledger.slots().end; ++slot) frames.add(slot, end->second[slot]);
+    for (Slot slot = balance.slots().begin; slot < balance.slots().end; ++slot) frames.add(slot, end->second[slot]);
   }
-  Volume visitors(frames, ledger.slots());
+  Volume visitors(frames, balance.slots());
   visitors.flows = std::move(flows);
   return visitors;
 }
 
 }  // namespace
 
-void excuse_covered(Window& window, bool may_have_strangers, bool clocks_may_lie, const std::function<Ledger&()>& forth,
-                    const std::function<Ledger&()>& back, std::span<Packet> packets) {
+void excuse_covered(Window& window, bool may_have_strangers, bool clocks_may_lie,
+                    const std::function<PacketBalance&()>& forth, const std::function<PacketBalance&()>& back,
+                    std::span<Packet> packets) {
   const Track& track = *window.route.track;
   const auto is_done = [&] {
     return std::ranges::none_of(packets, [&](const Packet& one) { return may_be_disguised(window, one); });
@@ -663,16 +666,16 @@ void excuse_covered(Window& window, bool may_have_strangers, bool clocks_may_lie
   const auto is_of_an_absent_flow = [&](const Packet& one) {
     return may_be_disguised(window, one) && forth().account_of(one.group->flow).trail.matched.empty();
   };
-  // `cover_in` gives the cover over a ledger's slots.
-  const auto weigh = [&](Kind kind, const std::function<Volume(const Ledger&)>& cover_in,
+  // `cover_in` gives the cover over a balance's slots.
+  const auto weigh = [&](Kind kind, const std::function<Volume(const PacketBalance&)>& cover_in,
                          Reason reason = Reason::unlisted_tunnel) {
     std::vector<Packet*> covered;
     bool only_absent_flows = false;
-    const auto ask = [&](Ledger& ledger, bool may_be_one_way) {
+    const auto ask = [&](PacketBalance& balance, bool may_be_one_way) {
       std::vector<Suspect> suspects =
-          suspects_for_a_tunnel(window, ledger, kind == Kind::old_tunnel ? &back() : nullptr, may_be_one_way, packets);
-      const Volume cover = cover_in(ledger);
-      for (const Suspect& one : covered_by(window, ledger, suspects, kind, cover)) {
+          suspects_for_a_tunnel(window, balance, kind == Kind::old_tunnel ? &back() : nullptr, may_be_one_way, packets);
+      const Volume cover = cover_in(balance);
+      for (const Suspect& one : covered_by(window, balance, suspects, kind, cover)) {
         const Trail& flow = one.account->trail;
         const bool is_absent = flow.matched.empty() && flow.missing > 1;
         if (one.packet != nullptr && (is_absent || !only_absent_flows)) covered.push_back(one.packet);
@@ -685,30 +688,30 @@ void excuse_covered(Window& window, bool may_have_strangers, bool clocks_may_lie
     if (only_absent_flows || (kind >= Kind::old_tunnel && !covered.empty())) {
       // The flows may have crossed beside it earlier, or it may have run before they began.
       covered.clear();
-      if (const std::unique_ptr<Ledger> deep = forth().far_back(false))
+      if (const std::unique_ptr<PacketBalance> deep = forth().far_back(false))
         ask(*deep, outside.one_fits_absent_flows && an_old_tunnel_fits(window, *deep));
     }
-    for (Packet* packet : covered) packet->give_up(reason, window.route.stages[window.to]);
+    for (Packet* packet : covered) packet->mark_unknown(reason, window.route.stages[window.to]);
   };
   const auto weigh_as_own = [&](Kind kind, const Series& frames) {
     Volume cover(frames, window.slots);
     cover.is_outside = true;
-    weigh(kind, [&](const Ledger&) { return cover; });
+    weigh(kind, [&](const PacketBalance&) { return cover; });
   };
   for (const Series& own : outside.own) weigh_as_own(Kind::lane_tunnel, own);
   if (outside.likely.peak() > 0) weigh_as_own(Kind::likely_tunnel, outside.likely);
   if (outside.leaving.peak() > 0) {
-    weigh(Kind::new_tunnel, [&](const Ledger&) {
+    weigh(Kind::new_tunnel, [&](const PacketBalance&) {
       Volume cover(outside.leaving, window.slots);
       cover.is_near = true;
       return cover;
     });
   }
   if (outside.fresh.peak() > 0)
-    weigh(Kind::new_tunnel, [&](const Ledger&) { return Volume(outside.fresh, window.slots); });
+    weigh(Kind::new_tunnel, [&](const PacketBalance&) { return Volume(outside.fresh, window.slots); });
   if (outside.old.peak() > 0) {
-    weigh(Kind::old_tunnel, [&](const Ledger& ledger) {
-      return Volume(tunnel_frames(window, track, window.to, ledger.slots()).old, ledger.slots());
+    weigh(Kind::old_tunnel, [&](const PacketBalance& balance) {
+      return Volume(tunnel_frames(window, track, window.to, balance.slots()).old, balance.slots());
     });
   }
   const auto has_visitors = [&](const Packet& one) {
@@ -721,13 +724,13 @@ void excuse_covered(Window& window, bool may_have_strangers, bool clocks_may_lie
 
   // Sampling may pass over all of a thin tunnel on the lane, but ESP is counted. Counts are rounded down by about half.
   const auto esp_at = [&](Stage stage) { return Volume(esp_frames(track, stage, window.slots), window.slots, 2); };
-  const auto is_tunnel = [](const Loose& one) { return one.account->is_tunnel; };
+  const auto is_tunnel = [](const Unmatched& one) { return one.account->is_tunnel; };
   if (is_done()) return;
   if (esp_at(window.to).total() > 0 && esp_at(window.from).total() == 0 &&
       Volumes::are_reported(track, window.from, window.slots) && !forth().lists_all() &&
       std::ranges::none_of(forth().strangers(), is_tunnel))
     weigh(
-        Kind::lane_tunnel, [&](const Ledger&) { return esp_at(window.to); }, Reason::inconclusive);
+        Kind::lane_tunnel, [&](const PacketBalance&) { return esp_at(window.to); }, Reason::inconclusive);
 }
 
 }  // namespace sojourn::match

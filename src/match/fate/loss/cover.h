@@ -7,12 +7,13 @@
 // too (journal/cover.md).
 #pragma once
 
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 
 namespace sojourn::match {
 
-/// Makes unknown the missing packets that cover may have held. `back` gives the ledger of the other direction.
-void excuse_covered(Window& window, bool may_have_strangers, bool clocks_may_lie, const std::function<Ledger&()>& forth,
-                    const std::function<Ledger&()>& back, std::span<Packet> packets);
+/// Makes unknown the missing packets that cover may have held. `back` gives the balance of the other direction.
+void excuse_covered(Window& window, bool may_have_strangers, bool clocks_may_lie,
+                    const std::function<PacketBalance&()>& forth, const std::function<PacketBalance&()>& back,
+                    std::span<Packet> packets);
 
 }  // namespace sojourn::match

@@ -56,7 +56,7 @@ struct CutOffExcuse {
 class Inquiry {
  public:
   /// Only the blindness of the near probes that are `heeded` raises a doubt.
-  Inquiry(Window& window, const std::function<Ledger&()>& back, NodeSet heeded)
+  Inquiry(Window& window, const std::function<PacketBalance&()>& back, NodeSet heeded)
       : window_(window), back_(back), heeded_(heeded) {}
 
   /// For a subnet to which no sampled packet gets through in the slots `unmatched`, which are open at one end.
@@ -229,7 +229,7 @@ class Inquiry {
   }
 
   Window& window_;
-  const std::function<Ledger&()>& back_;
+  const std::function<PacketBalance&()>& back_;
   NodeSet heeded_;
   std::optional<AnswerSigns> signs_;
   std::optional<Whereabouts> usual_;
@@ -246,7 +246,7 @@ NodeSet blind_far_probes(const Window& window) {
 
 }  // namespace
 
-void excuse_cut_off(Window& window, const std::function<Ledger&()>& back, std::span<Packet> packets) {
+void excuse_cut_off(Window& window, const std::function<PacketBalance&()>& back, std::span<Packet> packets) {
   const auto flow_of = [&](const Packet& packet) -> auto& { return window.route.track->flow(packet.group->flow); };
   const auto is_suspect = [&](const Packet& packet) {
     // A group neither moves nor answers.
@@ -294,7 +294,7 @@ void excuse_cut_off(Window& window, const std::function<Ledger&()>& back, std::s
     if (!excuse && first >= sent) excuse = ask({earliest_slot, slot_holding(first) + 1}, false);
     if (!excuse) continue;
     const NodeSet far = excuse->is_for_blindness ? blind : window.route.stages[window.to];
-    packet.give_up(excuse->reason, excuse->deaf != 0 ? excuse->deaf : far);
+    packet.mark_unknown(excuse->reason, excuse->deaf != 0 ? excuse->deaf : far);
   }
 }
 

@@ -4,12 +4,12 @@
 
 #include <functional>
 
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 
 namespace sojourn::match {
 
 /// Makes unknown the missing packets to a subnet that has moved, or may have, and the pings that a router took.
-/// `back` gives the ledger of the other direction.
-void excuse_cut_off(Window& window, const std::function<Ledger&()>& back, std::span<Packet> packets);
+/// `back` gives the balance of the other direction.
+void excuse_cut_off(Window& window, const std::function<PacketBalance&()>& back, std::span<Packet> packets);
 
 }  // namespace sojourn::match

@@ -34,7 +34,7 @@ bool may_be_a_twins_arrival(const Window& window, const Group& group) {
 
 }  // namespace
 
-AnswerSigns::AnswerSigns(Window& window, const std::function<Ledger&()>& back, Slot trip)
+AnswerSigns::AnswerSigns(Window& window, const std::function<PacketBalance&()>& back, Slot trip)
     : window_(window), back_(back) {
   const Track& track = *window.route.track;
   const SlotRange around{std::max(window.own_slots.begin - trip, window.slots.begin), window.own_slots.end + trip};
@@ -91,7 +91,7 @@ bool AnswerSigns::was_open_to_others(const Address& host, Time sent) const {
 
 bool AnswerSigns::are_strangers_enough(SlotRange silent, int64_t asked, bool sure) const {
   // One that the far stage traced did not go round it.
-  const auto counts = [&](const Loose& one) { return !one.is_traced && !(sure && one.hidden_by != nullptr); };
+  const auto counts = [&](const Unmatched& one) { return !one.is_traced && !(sure && one.hidden_by != nullptr); };
   return std::ranges::count_if(strangers_in(silent), counts) * window_.route.network->one_in * 2 * trickle >= asked;
 }
 
@@ -150,9 +150,10 @@ bool AnswerSigns::hears_a_tunnel(const Address& host, SlotRange slots, int64_t a
   return int64_t{like_numbers} * std::max<int64_t>(frames - usual, std::lround(std::sqrt(usual))) >= asked;
 }
 
-std::span<const Loose> AnswerSigns::strangers_in(SlotRange silent) const {
+std::span<const Unmatched> AnswerSigns::strangers_in(SlotRange silent) const {
   const SlotRange slots{std::max(silent.begin - 1, window_.slots.begin), silent.end};
-  if (!Ledger::may_have_strangers(window_, reverse_stretch(window_, window_.from, window_.to), slots, window_.slack))
+  if (!PacketBalance::may_have_strangers(window_, reverse_stretch(window_, window_.from, window_.to), slots,
+                                         window_.slack))
     return {};
   return between(back_().strangers(), time_of(slots.begin), time_of(slots.end));
 }

@@ -5,7 +5,7 @@
 #include <boost/container/flat_set.hpp>
 #include <functional>
 
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 #include "match/fate/loss/whereabouts.h"
 
 namespace sojourn::match {
@@ -21,8 +21,8 @@ struct Questions {
 /// A subnet is named by any of its hosts.
 class AnswerSigns {
  public:
-  /// Reads every record of the near stage. `back` gives the ledger of the other direction.
-  AnswerSigns(Window& window, const std::function<Ledger&()>& back, Slot trip);
+  /// Reads every record of the near stage. `back` gives the balance of the other direction.
+  AnswerSigns(Window& window, const std::function<PacketBalance&()>& back, Slot trip);
 
   [[nodiscard]] const Questions& questions_to(const Address& host) const { return questions_.at(to_subnet(host)); }
 
@@ -41,10 +41,10 @@ class AnswerSigns {
   [[nodiscard]] bool hears_a_tunnel(const Address& host, SlotRange slots, int64_t asked) const;
 
  private:
-  [[nodiscard]] std::span<const Loose> strangers_in(SlotRange silent) const;
+  [[nodiscard]] std::span<const Unmatched> strangers_in(SlotRange silent) const;
 
   Window& window_;
-  const std::function<Ledger&()>& back_;
+  const std::function<PacketBalance&()>& back_;
   boost::unordered_flat_map<uint32_t, packet::Place> served_;  // For an asker, a subnet that its packets reach.
   boost::unordered_flat_map<packet::Place, Questions> questions_;
   // When the packets around the second left, in order.

@@ -4,7 +4,8 @@
 
 namespace sojourn::match {
 
-void excuse_default_routed(const Window& window, const std::function<Ledger&()>& forth, std::span<Packet> packets) {
+void excuse_default_routed(const Window& window, const std::function<PacketBalance&()>& forth,
+                           std::span<Packet> packets) {
   const Route& route = window.route;
   if (route.arrivals() == 0) return;
   const config::Site& site = *route.network->site(route.taps[first_of(route.arrivals())].probe->site);
@@ -17,7 +18,7 @@ void excuse_default_routed(const Window& window, const std::function<Ledger&()>&
       continue;
     const Trail& trail = conversations.of(forth().account_of(packet.group->flow));
     if (!trail.matched_before(packet.sent->at()) || !trail.matched_after(packet.sent->at()))
-      packet.give_up(Reason::default_route, route.stages[window.to]);
+      packet.mark_unknown(Reason::default_route, route.stages[window.to]);
   }
 }
 

@@ -2,13 +2,14 @@
 // own, so a default route is no evidence that a packet was bound for that site. Only its flow's arrivals are.
 #pragma once
 
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 #include "match/fate/packet.h"
 
 namespace sojourn::match {
 
 /// Makes unknown the missing packets that only a default route gives to the destination, unless their conversation
 /// crossed both before and after them.
-void excuse_default_routed(const Window& window, const std::function<Ledger&()>& forth, std::span<Packet> packets);
+void excuse_default_routed(const Window& window, const std::function<PacketBalance&()>& forth,
+                           std::span<Packet> packets);
 
 }  // namespace sojourn::match

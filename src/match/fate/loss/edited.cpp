@@ -19,7 +19,7 @@ constexpr std::array<Trails::Key, 6> policies{
 
 /// The flows with one key. A flow crosses if it has a match.
 struct Kin {
-  std::vector<const Loose*> strangers;
+  std::vector<const Unmatched*> strangers;
   std::vector<Suspect> suspects;
   size_t crossing_strangers = 0;
   size_t missing = 0;  // These two leave out outages.
@@ -42,8 +42,8 @@ struct Kin {
 
   /// For one flow. Witnesses have no exact times. And a match under other headers may be another flow's packet with
   /// the same data, which has another way and delay.
-  [[nodiscard]] bool is_timed_well(const Ledger& ledger) const {
-    return !ledger.has_witnesses() && !(strangers.size() >= long_run && strangers.front()->account->is_rewritten);
+  [[nodiscard]] bool is_timed_well(const PacketBalance& balance) const {
+    return !balance.has_witnesses() && !(strangers.size() >= long_run && strangers.front()->account->is_rewritten);
   }
 
   [[nodiscard]] bool shows_whole_flows_edited() const {
@@ -69,11 +69,11 @@ struct Kin {
   }
 };
 
-boost::unordered_flat_map<uint64_t, Kin> kin_by(Trails::Key key, const Ledger& ledger,
-                                                std::span<const Loose* const> strangers,
+boost::unordered_flat_map<uint64_t, Kin> kin_by(Trails::Key key, const PacketBalance& balance,
+                                                std::span<const Unmatched* const> strangers,
                                                 std::span<const Suspect> suspects) {
   boost::unordered_flat_map<uint64_t, Kin> all;
-  for (const Loose* one : strangers) {
+  for (const Unmatched* one : strangers) {
     if (one->account->is_tunnel || key(*one->account) == 0 || (one->account->is_icmp() && key != by_flow)) continue;
     Kin& kin = all[key(*one->account)];
     kin.strangers.push_back(one);
@@ -88,7 +88,7 @@ boost::unordered_flat_map<uint64_t, Kin> kin_by(Trails::Key key, const Ledger& l
     ++kin->second.missing;
     kin->second.crossing_missing += one.account->trail.matched.empty() ? 0 : 1;
   }
-  for (const Account& flow : ledger.accounts()) {
+  for (const Account& flow : balance.accounts()) {
     const auto kin = all.find(key(flow));
     if (kin == all.end()) continue;
     kin->second.matched += flow.trail.matched.size();
@@ -99,27 +99,27 @@ boost::unordered_flat_map<uint64_t, Kin> kin_by(Trails::Key key, const Ledger& l
 
 }  // namespace
 
-void excuse_edited(const Window& window, const Ledger& ledger, std::vector<const Loose*>& strangers,
+void excuse_edited(const Window& window, const PacketBalance& balance, std::vector<const Unmatched*>& strangers,
                    std::vector<Suspect>& suspects, const Excuse& excuse) {
-  mark_outages(ledger, suspects, [](Time, Time) { return Outage::spares_the_cover; });
+  mark_outages(balance, suspects, [](Time, Time) { return Outage::spares_the_cover; });
   const size_t missing = std::ranges::count_if(suspects, [](auto& one) { return !one.in_outage && !one.is_unlisted; });
   boost::unordered_flat_set<const Account*> edited;
-  for (const Loose* one : strangers) edited.insert(one->account);
+  for (const Unmatched* one : strangers) edited.insert(one->account);
   boost::unordered_flat_set<const Account*> spent;
   boost::unordered_flat_set<const Account*> edited_in_place;
-  const bool lists_all = ledger.lists_all();
+  const bool lists_all = balance.lists_all();
   for (const Trails::Key key : policies) {
-    for (const auto& [name, kin] : kin_by(key, ledger, strangers, suspects)) {
+    for (const auto& [name, kin] : kin_by(key, balance, strangers, suspects)) {
       if (kin.is_native()) continue;
       const double odds =
-          static_cast<double>(missing - kin.missing + 1) / static_cast<double>(ledger.matched() - kin.matched + 1);
+          static_cast<double>(missing - kin.missing + 1) / static_cast<double>(balance.matched() - kin.matched + 1);
       // Where every packet is listed, pair_off() tells which were edited, by when they were due.
       const bool takes_some =
-          (!lists_all || (key == by_flow && !kin.is_timed_well(ledger))) && kin.shows_some_packets_edited(odds);
+          (!lists_all || (key == by_flow && !kin.is_timed_well(balance))) && kin.shows_some_packets_edited(odds);
       const bool takes_whole = (key == by_flow || key == by_server) && kin.shows_whole_flows_edited();
       const bool is_proved =
           kin.matched == 0 && kin.go_missing_meanwhile() &&
-          std::cmp_greater_equal(std::ranges::count(kin.strangers, nullptr, &Loose::hidden_by), more_than_strays);
+          std::cmp_greater_equal(std::ranges::count(kin.strangers, nullptr, &Unmatched::hidden_by), more_than_strays);
       for (const Suspect& one : kin.suspects) {
         const size_t matched = one.account->trail.matched.size();
         // A busy flow with no stranger speaks for itself.
@@ -129,44 +129,44 @@ void excuse_edited(const Window& window, const Ledger& ledger, std::vector<const
         if (!(takes_whole && matched == 0) && (!takes_some || is_spared)) continue;
         // Where every packet is listed, or in an outage, a stranger must have come in time.
         const auto next =
-            std::ranges::lower_bound(kin.strangers, one.at - window.slack - batch::witness_step_us, {}, &Loose::at);
+            std::ranges::lower_bound(kin.strangers, one.at - window.slack - batch::witness_step_us, {}, &Unmatched::at);
         const Time wait =
-            (matched == 0 && !(one.in_outage && ledger.matched() > 0) ? window.loss_wait : usual_longest_delay) +
+            (matched == 0 && !(one.in_outage && balance.matched() > 0) ? window.loss_wait : usual_longest_delay) +
             window.slack;
         if ((!lists_all && !one.in_outage) || (next != kin.strangers.end() && (*next)->at <= one.at + wait))
           excuse(one, *kin.strangers.front(), is_proved);
       }
-      if (key == by_flow) pair_off(ledger, kin.strangers, kin.suspects, excuse);
+      if (key == by_flow) pair_off(balance, kin.strangers, kin.suspects, excuse);
       if (key == by_flow && lists_all && kin.stand_for_their_own())
         edited_in_place.insert(kin.strangers.front()->account);
       if (!takes_whole || !is_proved || kin.strangers.size() > kin.suspects.size() + kin.suspects.size() / like_numbers)
         continue;
-      for (const Loose* one : kin.strangers) spent.insert(one->account);
+      for (const Unmatched* one : kin.strangers) spent.insert(one->account);
       for (const Suspect& one : kin.suspects) spent.insert(one.account);
     }
   }
-  std::erase_if(strangers, [&](const Loose* one) {
+  std::erase_if(strangers, [&](const Unmatched* one) {
     return spent.contains(one->account) || edited_in_place.contains(one->account);
   });
   std::erase_if(suspects, [&](const Suspect& one) { return spent.contains(one.account); });
 }
 
-void pair_off(const Ledger& ledger, std::span<const Loose* const> strays, std::span<const Suspect> suspects,
+void pair_off(const PacketBalance& balance, std::span<const Unmatched* const> strays, std::span<const Suspect> suspects,
               const Excuse& excuse) {
   if (strays.size() > 2 * suspects.size() + more_than_strays) return;
   // The few packets that matched may all have taken one carrier.
-  const auto [least, most] = ledger.delays();
-  const Time spread = (most - least + std::abs(ledger.median_delay())) * Time{more_than_strays} /
-                      static_cast<Time>(ledger.matched() + more_than_strays);
+  const auto [least, most] = balance.delays();
+  const Time spread = (most - least + std::abs(balance.median_delay())) * Time{more_than_strays} /
+                      static_cast<Time>(balance.matched() + more_than_strays);
   const Time blur =
-      jitter + (ledger.matched() > 0 ? spread : 0) + (ledger.has_witnesses() ? batch::witness_step_us : 0);
+      jitter + (balance.matched() > 0 ? spread : 0) + (balance.has_witnesses() ? batch::witness_step_us : 0);
   std::array<std::vector<const Suspect*>, 2> waiting;  // Those whose flows do not cross come first.
-  const bool lists_all = ledger.lists_all();
+  const bool lists_all = balance.lists_all();
   auto next = suspects.begin();
-  for (const Loose* stray : strays) {
+  for (const Unmatched* stray : strays) {
     // A busy lane's witnesses show many more strays than its samples do, and each would hide a loss.
     if (stray->is_extra && !stray->account->is_tunnel && !stray->account->has_addresses &&
-        ledger.matched() > most_thin_matches)
+        balance.matched() > most_thin_matches)
       continue;
     for (; next != suspects.end() && next->at <= stray->at - least + blur; ++next)
       waiting[next->account->trail.matched.empty() ? 0 : 1].push_back(&*next);

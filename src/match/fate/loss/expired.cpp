@@ -141,7 +141,7 @@ void excuse_expired(Window& window, std::span<Packet> packets) {
     const bool asks_standbys = is_multicast(window.route, flow) && window.to == destination_handoffs;
     const NodeSet standbys = asks_standbys ? standbys_to_hear(window, window.route.track->flow(flow).dst) : 0;
     window.require(standbys, window.slots);
-    if (!reach->is_enough(flow, hop_limit, standbys)) packet.give_up(Reason::ttl_expired, only(packet.sent->node));
+    if (!reach->is_enough(flow, hop_limit, standbys)) packet.mark_unknown(Reason::ttl_expired, only(packet.sent->node));
   }
 }
 

@@ -1,5 +1,5 @@
 // Probes count packets under the addresses that they see. Across a NAT, two stages' counts can be compared only once
-// the far stage's are under the near stage's names too (journal/bugs/chaos-2.md).
+// the far stage's are under the near stage's names too (journal/bugs/fixed/chaos-2.md).
 #pragma once
 
 #include <boost/unordered/unordered_flat_set.hpp>

@@ -23,23 +23,23 @@ Time absence_around(const Trail& trail, Time sent) {
 /// Weighs the frames at the far stage that may hold the lane's packets.
 class Carriage {
  public:
-  Carriage(const Window& window, Ledger& ledger, Time lead) : window_(window), ledger_(ledger), lead_(lead) {}
+  Carriage(const Window& window, PacketBalance& balance, Time lead) : window_(window), balance_(balance), lead_(lead) {}
 
   [[nodiscard]] double packets_in(const Series& frames, SlotRange slots) const {
-    return static_cast<double>(frames.sum(slots)) / ledger_.frames_for_each(1);
+    return static_cast<double>(frames.sum(slots)) / balance_.frames_for_each(1);
   }
 
   /// Whether the lane began to lack more just as the tunnel appeared. It may carry more than this lane.
   [[nodiscard]] bool begins_with_loss(const Series& frames) const {
     Slot first = window_.slots.begin;
     while (first < window_.slots.end && frames[first] == 0) ++first;
-    const Time onset = time_of(first) - ledger_.median_delay();
-    const Trail lane{ledger_.all_matches()};
-    const auto missing = [&](Time from, Time to) { return between(ledger_.unarrived(), from, to).size(); };
+    const Time onset = time_of(first) - balance_.median_delay();
+    const Trail lane{balance_.all_matches()};
+    const auto missing = [&](Time from, Time to) { return between(balance_.unarrived(), from, to).size(); };
     // Packets that are not yet overdue may be slow ones. They count only if they are many beside the frames.
-    const Time likely_due = window_.end() - ledger_.median_delay() - usual_longest_delay;
-    const bool are_many = like_numbers * lacked(ledger_, onset, likely_due) >= packets_in(frames, window_.slots);
-    const Time last = are_many ? likely_due : ledger_.missing_until();
+    const Time likely_due = window_.end() - balance_.median_delay() - usual_longest_delay;
+    const bool are_many = like_numbers * lacked(balance_, onset, likely_due) >= packets_in(frames, window_.slots);
+    const Time last = are_many ? likely_due : balance_.missing_until();
     const auto sent = [&](Time from, Time to) {
       return static_cast<double>(missing(from, to) + lane.matched_within(from, to) + 1);
     };
@@ -70,12 +70,12 @@ class Carriage {
 
   /// For frames that go with the flows that never cross. Any of those flows' packets may be in one that came in time.
   void excuse_absent_flows(const Series& frames, std::span<Packet> packets) const {
-    const size_t most = most_packets_for(frames, ledger_);
+    const size_t most = most_packets_for(frames, balance_);
     for (Packet& packet : packets) {
-      if (!is_of_an_absent_flow(packet) || ledger_.account_of(packet.group->flow).trail.missing > most) continue;
+      if (!is_of_an_absent_flow(packet) || balance_.account_of(packet.group->flow).trail.missing > most) continue;
       const Time sent = packet.sent->at();
       // An outage would have stopped the tunnel too.
-      const bool goes_on = frames[slot_holding(sent + ledger_.median_delay())] > 0;
+      const bool goes_on = frames[slot_holding(sent + balance_.median_delay())] > 0;
       if (goes_on || (packets_due(frames, sent) > 0 && !is_in_outage(sent))) excuse(packet);
     }
   }
@@ -83,31 +83,32 @@ class Carriage {
   /// A tunnel may end before the far stage, which then sees what came out of it. That is a stranger, even in a flow
   /// that also crosses in the clear.
   void excuse_opened(std::span<Packet> packets) const {
-    const auto came_out = [](const Loose& one) { return !one.account->is_tunnel && !one.is_traced; };
+    const auto came_out = [](const Unmatched& one) { return !one.account->is_tunnel && !one.is_traced; };
     // A few strays say nothing of a busy tunnel that is down.
-    const size_t most = like_numbers * std::ranges::count_if(ledger_.strangers(), came_out) + more_than_strays;
-    const Time blur = ledger_.has_witnesses() ? batch::witness_step_us : 0;
-    const Time longest = (ledger_.matched() > 0 ? ledger_.delays().most + copy_spacing : usual_longest_delay) + blur;
+    const size_t most = like_numbers * std::ranges::count_if(balance_.strangers(), came_out) + more_than_strays;
+    const Time blur = balance_.has_witnesses() ? batch::witness_step_us : 0;
+    const Time longest = (balance_.matched() > 0 ? balance_.delays().most + copy_spacing : usual_longest_delay) + blur;
     for (Packet& packet : packets) {
       if (!is_of_an_absent_flow(packet)) continue;
-      const Account& flow = ledger_.account_of(packet.group->flow);
+      const Account& flow = balance_.account_of(packet.group->flow);
       if (!flow.is_tunnel || flow.trail.missing > most) continue;
       const Time sent = packet.sent->at();
-      const std::span due = ledger_.lists_all()
-                                ? between(ledger_.strangers(), sent - lead_ - blur, sent + longest + lead_)
-                                : ledger_.strangers();
-      if (std::ranges::any_of(due, came_out)) packet.give_up(Reason::inconclusive, window_.route.stages[window_.to]);
+      const std::span due = balance_.lists_all()
+                                ? between(balance_.strangers(), sent - lead_ - blur, sent + longest + lead_)
+                                : balance_.strangers();
+      if (std::ranges::any_of(due, came_out))
+        packet.mark_unknown(Reason::inconclusive, window_.route.stages[window_.to]);
     }
   }
 
   [[nodiscard]] bool is_of_an_absent_flow(const Packet& packet) const {
-    return may_be_disguised(window_, packet) && ledger_.account_of(packet.group->flow).trail.matched.empty();
+    return may_be_disguised(window_, packet) && balance_.account_of(packet.group->flow).trail.matched.empty();
   }
 
   /// For frames that may be keepalives. Excuses as many packets as their busiest stretch could hold, of those that
   /// were due when one came. Those whose conversation was away from the lane the longest go first.
   void excuse_some(const Series& frames, std::span<Packet> packets) const {
-    const Trails conversations(ledger_, by_conversation);
+    const Trails conversations(balance_, by_conversation);
     std::vector<std::pair<Time, Packet*>> due;
     for (Packet& packet : packets) {
       if (!may_be_disguised(window_, packet)) continue;
@@ -116,9 +117,9 @@ class Carriage {
       if (brought == 0) continue;
       // Among many missing packets, a frame is unlikely to hold one of the few that were sampled.
       if (window_.route.network->one_in > 1 &&
-          lacked(ledger_, sent - one_second, sent + one_second) > like_numbers * brought + 1 && ledger_.lists_all())
+          lacked(balance_, sent - one_second, sent + one_second) > like_numbers * brought + 1 && balance_.lists_all())
         continue;
-      const Time absence = absence_around(conversations.of(ledger_.account_of(packet.group->flow)), sent);
+      const Time absence = absence_around(conversations.of(balance_.account_of(packet.group->flow)), sent);
       if ((absence >= one_second || packet.stands_in) && !outnumbers(frames, sent)) due.emplace_back(absence, &packet);
     }
     std::ranges::stable_sort(due, std::greater(), &std::pair<Time, Packet*>::first);
@@ -135,24 +136,24 @@ class Carriage {
   }
 
  private:
-  void excuse(Packet& packet) const { packet.give_up(Reason::unlisted_tunnel, window_.route.stages[window_.to]); }
+  void excuse(Packet& packet) const { packet.mark_unknown(Reason::unlisted_tunnel, window_.route.stages[window_.to]); }
 
   /// How many packets the frames hold that came when one which left at `sent` could have.
   [[nodiscard]] double packets_due(const Series& frames, Time sent) const {
-    const Time reach = std::min(window_.loss_wait, ledger_.median_delay() + longest_detour) + window_.slack;
+    const Time reach = std::min(window_.loss_wait, balance_.median_delay() + longest_detour) + window_.slack;
     return packets_in(frames, {slot_holding(sent - lead_), slot_holding(sent + reach) + 1});
   }
 
   /// Any few frames may come beside real loss. They count if they could hold a fair share of what went missing in as
   /// long a time before.
   [[nodiscard]] bool is_ample(double brought, Time sent) const {
-    const size_t missing = between(ledger_.unarrived(), sent - longest_detour - slot_time, sent).size();
-    return like_numbers * like_numbers * brought >= static_cast<double>(missing) * ledger_.weight_of({});
+    const size_t missing = between(balance_.unarrived(), sent - longest_detour - slot_time, sent).size();
+    return like_numbers * like_numbers * brought >= static_cast<double>(missing) * balance_.weight_of({});
   }
 
   /// Whether its flow crossed just before and after it, or while the tunnel was about as busy as when it was due.
   [[nodiscard]] bool crosses_beside(const Series& frames, const Packet& packet, Time sent) const {
-    const Trail& flow = ledger_.account_of(packet.group->flow).trail;
+    const Trail& flow = balance_.account_of(packet.group->flow).trail;
     if (!packet.stands_in && absence_around(flow, sent) < slot_time) return true;
     const auto is_as_busy_from = [&](Time from) {
       return 2 * packets_in(frames, {slot_holding(from), slot_holding(from) + slots_per_second + 1}) >
@@ -161,34 +162,34 @@ class Carriage {
     // A slower tunnel's frames outlast its packets.
     const auto [before, after] = flow.matches_around(sent);
     // The odd match is that of a slow twin.
-    const std::vector<Time>& lane = ledger_.all_matches();
+    const std::vector<Time>& lane = balance_.all_matches();
     const bool resumes = after && like_numbers * like_numbers * (lane.end() - std::ranges::lower_bound(lane, *after)) >=
-                                      between(ledger_.unarrived(), *after, INT64_MAX).size();
+                                      between(balance_.unarrived(), *after, INT64_MAX).size();
     return (before && is_as_busy_from(*before - one_second - slot_time)) ||
-           (resumes && is_as_busy_from(*after + ledger_.median_delay() + longest_detour + slot_time));
+           (resumes && is_as_busy_from(*after + balance_.median_delay() + longest_detour + slot_time));
   }
 
   /// The time around a missing packet in which nothing crossed.
   [[nodiscard]] std::pair<Time, Time> gap_at(Time sent) const {
-    const std::vector<Time>& matches = ledger_.all_matches();
+    const std::vector<Time>& matches = balance_.all_matches();
     const auto next = std::ranges::upper_bound(matches, sent);
     // What was lost before the lane fell silent says nothing of this packet.
-    const bool follows_silence = between(ledger_.unarrived(), sent - one_second, sent - 1).empty();
+    const bool follows_silence = between(balance_.unarrived(), sent - one_second, sent - 1).empty();
     const Time from = follows_silence ? sent : next != matches.begin() ? next[-1] : window_.begin();
     return {from, next != matches.end() ? *next : window_.end()};
   }
 
   [[nodiscard]] bool is_in_outage(Time sent) const {
     const auto [from, to] = gap_at(sent);
-    return between(ledger_.unarrived(), from, to).size() >= more_than_strays && to - from >= slot_time;
+    return between(balance_.unarrived(), from, to).size() >= more_than_strays && to - from >= slot_time;
   }
 
   /// Whether it is in a long run of missing packets, beside which the frames are mere keepalives.
   [[nodiscard]] bool outnumbers(const Series& frames, Time sent) const {
     const auto [from, to] = gap_at(sent);
-    const size_t run = between(ledger_.unarrived(), from, to).size();
+    const size_t run = between(balance_.unarrived(), from, to).size();
     const double carried = packets_in(frames, {slot_holding(from), slot_holding(to + longest_detour) + 1});
-    return run >= long_run && static_cast<double>(run) * ledger_.weight_of({}) > like_numbers * like_numbers * carried;
+    return run >= long_run && static_cast<double>(run) * balance_.weight_of({}) > like_numbers * like_numbers * carried;
   }
 
   /// The most packets of one second that the frames could hold.
@@ -200,28 +201,28 @@ class Carriage {
   }
 
   const Window& window_;
-  Ledger& ledger_;
+  PacketBalance& balance_;
   Time lead_;
 };
 
 }  // namespace
 
-bool may_leak(const Ledger& forth, const Ledger& back) {
+bool may_leak(const PacketBalance& forth, const PacketBalance& back) {
   double missed = 0;
-  for (const Loose& one : back.strangers()) {
+  for (const Unmatched& one : back.strangers()) {
     // A tap that was off or dark missed everything then, which says nothing of the time since. Drops may go on untold.
     if (one.hidden_by != nullptr && one.hidden_by->reason != Reason::capture_drops) continue;
     if (!one.is_traced && !one.account->is_tunnel && !one.is_elsewhere && one.account->trail.matched_after(one.at))
       missed += back.weight_of(one);
   }
-  const auto crossed = [](const Ledger& ledger) {
-    return static_cast<double>(ledger.matched()) * ledger.weight_of({}) + 1;
+  const auto crossed = [](const PacketBalance& balance) {
+    return static_cast<double>(balance.matched()) * balance.weight_of({}) + 1;
   };
   return missed > 0 &&
          lacked(forth, INT64_MIN, forth.missing_until()) / crossed(forth) < like_numbers * missed / crossed(back);
 }
 
-void excuse_beside_new_tunnels(const Window& window, Time lead, const std::function<Ledger&()>& forth,
+void excuse_beside_new_tunnels(const Window& window, Time lead, const std::function<PacketBalance&()>& forth,
                                std::span<Packet> packets) {
   const std::map<uint32_t, Tunnel> tunnels = tunnels_at(window, *window.route.track, window.to, window.slots);
   if (tunnels.empty()) return;
@@ -239,7 +240,7 @@ void excuse_beside_new_tunnels(const Window& window, Time lead, const std::funct
   for (const Series& fitting : tunnels_of_absent_flows(window, forth())) carriage.excuse_absent_flows(fitting, packets);
 }
 
-void excuse_opened_tunnels(const Window& window, Time lead, Ledger& forth, std::span<Packet> packets) {
+void excuse_opened_tunnels(const Window& window, Time lead, PacketBalance& forth, std::span<Packet> packets) {
   Carriage(window, forth, lead).excuse_opened(packets);
 }
 

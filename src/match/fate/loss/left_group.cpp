@@ -237,10 +237,10 @@ class Leaves {
 
 }  // namespace
 
-void leave_out_plain_groups(const Window& window, const Ledger& ledger, std::vector<Suspect>& suspects) {
+void leave_out_plain_groups(const Window& window, const PacketBalance& balance, std::vector<Suspect>& suspects) {
   if (window.route.network->multicast.empty()) return;
   // If nothing crosses, the whole lane may have failed over, into a tunnel that is new for only a minute.
-  const Time since = window.end() - (ledger.matched() > 0 ? life_of_a_join : in_micros(1min));
+  const Time since = window.end() - (balance.matched() > 0 ? life_of_a_join : in_micros(1min));
   std::map<Address, bool> is_plain;
   std::erase_if(suspects, [&](const Suspect& one) {
     const Address& group = one.account->flow.dst;
@@ -268,7 +268,8 @@ void excuse_left_groups(Window& window, std::span<Packet> packets) {
     const Time sent = packet.sent->at();
     if (const std::optional<Blindness> excuse = leaves.excuse(flow, sent)) {
       const Blindness* nearer = blind.find(sent, sent + window.loss_wait, is_declared);
-      nearer != nullptr ? packet.give_up(nearer->reason, nearer->nodes) : packet.give_up(excuse->reason, excuse->nodes);
+      nearer != nullptr ? packet.mark_unknown(nearer->reason, nearer->nodes)
+                        : packet.mark_unknown(excuse->reason, excuse->nodes);
     }
   }
 }

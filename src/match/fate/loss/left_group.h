@@ -14,6 +14,6 @@ void excuse_left_groups(Window& window, std::span<Packet> packets);
 [[nodiscard]] std::function<bool(FlowId, Time)> test_of_leaves(Window& window);
 
 /// A group that the far stage has lately seen arrive, or be joined, in the clear is in no tunnel of long standing.
-void leave_out_plain_groups(const Window& window, const Ledger& ledger, std::vector<Suspect>& suspects);
+void leave_out_plain_groups(const Window& window, const PacketBalance& balance, std::vector<Suspect>& suspects);
 
 }  // namespace sojourn::match

@@ -124,7 +124,7 @@ void excuse_merged_streams(const Window& window, std::span<Packet> packets) {
       merging |= only(node);
   });
   for (Packet& packet : packets) {
-    if (merging != 0 && is_missing_tcp(packet)) packet.give_up(Reason::offload, merging);
+    if (merging != 0 && is_missing_tcp(packet)) packet.mark_unknown(Reason::offload, merging);
   }
 }
 

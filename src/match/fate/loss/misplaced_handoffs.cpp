@@ -1,7 +1,7 @@
 #include "match/fate/loss/misplaced_handoffs.h"
 
 #include "match/circuits.h"
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 
 namespace sojourn::match {
 

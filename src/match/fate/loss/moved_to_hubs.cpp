@@ -16,14 +16,14 @@ struct TwoWayOutage {
   SlotRange dark;  ///< What was under way at its start has arrived by then.
 };
 
-std::vector<TwoWayOutage> two_way_outages(const Window& window, const Ledger& ledger) {
-  const std::vector<Time>& matches = ledger.all_matches();
+std::vector<TwoWayOutage> two_way_outages(const Window& window, const PacketBalance& balance) {
+  const std::vector<Time>& matches = balance.all_matches();
   std::vector<TwoWayOutage> outages;
   for (size_t index = 0; index < matches.size(); ++index) {
     const Time last = matches[index];
     const Time end = index + 1 < matches.size() ? matches[index + 1] : window.end();
     // Traffic that has merely stopped may have lost its last packet too.
-    if (end - last < one_second || between(ledger.unarrived(), last + usual_longest_delay, end).empty()) continue;
+    if (end - last < one_second || between(balance.unarrived(), last + usual_longest_delay, end).empty()) continue;
     const SlotRange dark{slot_holding(last + usual_longest_delay) + 1, slot_holding(last + one_second)};
     const auto records_back_at = [&](Stage stage) {
       return static_cast<int64_t>(records_in(window.route.reverse->blocks(opposite(stage), dark)));
@@ -34,13 +34,13 @@ std::vector<TwoWayOutage> two_way_outages(const Window& window, const Ledger& le
 }
 
 /// The missing packets that left after the last to reach their subnet, and before the other subnets' showed the outage.
-std::vector<Packet*> first_of_the_outage(const Window& window, Ledger& ledger, const TwoWayOutage& outage,
+std::vector<Packet*> first_of_the_outage(const Window& window, PacketBalance& balance, const TwoWayOutage& outage,
                                          std::span<Packet> packets) {
-  const Trails subnets(ledger, by_destination_subnet);
+  const Trails subnets(balance, by_destination_subnet);
   // A subnet that fell silent sooner had time to answer.
   const Time since = outage.last_match - one_second;
   boost::unordered_flat_set<uint64_t> long_silent;
-  for (const Loose& one : between(ledger.unarrived(), window.begin(), since)) {
+  for (const Unmatched& one : between(balance.unarrived(), window.begin(), since)) {
     if (!subnets.of(*one.account).matched_after(one.at)) long_silent.insert(by_destination_subnet(*one.account));
   }
   std::vector<Packet*> first;
@@ -49,13 +49,13 @@ std::vector<Packet*> first_of_the_outage(const Window& window, Ledger& ledger, c
     if (packet.fate != Fate::missing || sent < since || sent >= outage.end ||
         is_multicast(window.route, packet.group->flow))
       continue;
-    const Account& account = ledger.account_of(packet.group->flow);
+    const Account& account = balance.account_of(packet.group->flow);
     if (subnets.of(account).matched_after(sent) || long_silent.contains(by_destination_subnet(account))) continue;
     int64_t others = 0;
-    const auto shows_the_outage = [&](const Loose& one) {
+    const auto shows_the_outage = [&](const Unmatched& one) {
       return by_destination_subnet(*one.account) != by_destination_subnet(account) && ++others >= least_run;
     };
-    if (std::ranges::none_of(between(ledger.unarrived(), std::min(outage.last_match, sent), sent), shows_the_outage))
+    if (std::ranges::none_of(between(balance.unarrived(), std::min(outage.last_match, sent), sent), shows_the_outage))
       first.push_back(&packet);
   }
   return first;
@@ -122,16 +122,16 @@ void ask_the_hubs(Window& window, const TwoWayOutage& outage, std::span<Packet* 
                                  [&](const Block& block) { return hub.contains(block.node) && !block.groups.empty(); });
     };
     if (edges.saw(*packet->group, *packet->sent)) {
-      packet->give_up(Reason::address_moved, route.stages[window.to]);
+      packet->mark_unknown(Reason::address_moved, route.stages[window.to]);
     } else if (!edges.would_have_seen(*packet->group, *packet->sent, came->at()) && !still_come()) {
-      packet->give_up(Reason::inconclusive, route.stages[window.to]);
+      packet->mark_unknown(Reason::inconclusive, route.stages[window.to]);
     }
   }
 }
 
 }  // namespace
 
-void excuse_moved_to_hubs(Window& window, const std::function<Ledger&()>& forth, std::span<Packet> packets) {
+void excuse_moved_to_hubs(Window& window, const std::function<PacketBalance&()>& forth, std::span<Packet> packets) {
   if (window.route.on_the_way == 0 || at_source(window.from) == at_source(window.to)) return;
   for (const TwoWayOutage& outage : two_way_outages(window, forth())) {
     const std::vector<Packet*> first = first_of_the_outage(window, forth(), outage, packets);

@@ -3,11 +3,11 @@
 // the first ones of such an outage, and about no later ones (journal/hosts-elsewhere.md).
 #pragma once
 
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 
 namespace sojourn::match {
 
 /// Makes unknown the missing packets that came to a hub just before an outage, and may have ended at a host there.
-void excuse_moved_to_hubs(Window& window, const std::function<Ledger&()>& forth, std::span<Packet> packets);
+void excuse_moved_to_hubs(Window& window, const std::function<PacketBalance&()>& forth, std::span<Packet> packets);
 
 }  // namespace sojourn::match

@@ -4,18 +4,18 @@
 
 namespace sojourn::match {
 
-bool lacks_most_packets(const Window& window, const Stretch& stretch, const std::function<Ledger&()>& forth,
-                        const std::function<Ledger&()>& back) {
+bool lacks_most_packets(const Window& window, const Stretch& stretch, const std::function<PacketBalance&()>& forth,
+                        const std::function<PacketBalance&()>& back) {
   if (records_in(stretch.track.blocks(stretch.from, window.slots)) > 0 ||
       stretch.track.blocks(stretch.to, window.slots).empty())
     return false;
-  const Ledger& ledger = back();
-  if (ledger.matched() > 0 || !ledger.unarrived().empty()) return false;
+  const PacketBalance& balance = back();
+  if (balance.matched() > 0 || !balance.unarrived().empty()) return false;
   // A tap that traces the way back does see it, under other addresses.
-  if (std::ranges::any_of(ledger.strangers(), &Loose::is_traced)) return false;
+  if (std::ranges::any_of(balance.strangers(), &Unmatched::is_traced)) return false;
   // Routers send ICMP from anywhere.
-  std::vector<const Loose*> lacked = unexplained_strangers(stretch, ledger);
-  std::erase_if(lacked, [](const Loose* one) { return one->account->is_icmp(); });
+  std::vector<const Unmatched*> lacked = unexplained_strangers(stretch, balance);
+  std::erase_if(lacked, [](const Unmatched* one) { return one->account->is_icmp(); });
   if (lacked.size() <= more_than_strays) return false;
   // An outage that stills the way back as well is no fault of the tap.
   const Time from = lacked.front()->at;

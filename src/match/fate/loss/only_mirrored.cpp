@@ -4,7 +4,8 @@
 
 namespace sojourn::match {
 
-void excuse_only_mirrored(const Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets) {
+void excuse_only_mirrored(const Window& window, const std::function<PacketBalance&()>& balance,
+                          std::span<Packet> packets) {
   std::vector<std::pair<Node, const Held*>> batches;
   for_each_node(window.route.stages[window.to], [&](Node node) {
     for (const Held& held : window.route.taps[node].holdings->batches(window.slots)) {
@@ -17,16 +18,16 @@ void excuse_only_mirrored(const Window& window, const std::function<Ledger&()>& 
     const Time sent = packet.sent->at();
     const uint32_t end = packet::mirrored_end(window.route.track->flow(packet.group->flow), packet.group->leading_zeros,
                                               window.route.track->groups().digest_of(*packet.group, *packet.sent));
-    const Time delay = std::max(ledger().delays().most, usual_longest_delay);
+    const Time delay = std::max(balance().delays().most, usual_longest_delay);
     // A batch that is being steered takes the outside frames of its neighbour.
     const SlotRange due{slot_holding(sent - window.slack) - 1, slot_holding(sent + delay + window.slack) + 2};
     NodeSet nodes = 0;
     for (const auto& [node, held] : batches)
       nodes |= due.contains(held->slot) && held->header->outside.may_hold(end) ? only(node) : 0;
     // A flow that gets through passes a partner tap, which would have seen this packet too.
-    const Account& flow = ledger().account_of(packet.group->flow);
+    const Account& flow = balance().account_of(packet.group->flow);
     if (nodes != 0 && (flow.is_rewritten || !flow.trail.matched_before(sent) || !flow.trail.matched_after(sent)))
-      packet.give_up(Reason::inconclusive, nodes);
+      packet.mark_unknown(Reason::inconclusive, nodes);
   }
 }
 

@@ -1,6 +1,6 @@
 #include "match/fate/loss/owed_copies.h"
 
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 #include "match/fate/loss/renamed_senders.h"
 
 namespace sojourn::match {
@@ -215,10 +215,10 @@ void excuse_unowed_copies(Window& window, std::span<Packet> packets) {
     for (const Sighting& copy : packet.group->within(source_handoffs, window.slots))
       exits |= !is_wan || copy.node == packet.sent->node ? only(copy.node) : 0;
     if (!claims.is_wanted(packet.group->flow, packet.sent->at(), exits) && !claims.is_sent_on_by_a_hub(*packet.group)) {
-      packet.give_up(Reason::never_joined, route.stages[std::max(window.to, route.arrival_stage())]);
+      packet.mark_unknown(Reason::never_joined, route.stages[std::max(window.to, route.arrival_stage())]);
     } else if (const auto doubt =
                    is_wan && !is_in_doubt ? claims.doubt_of(*packet.group, *packet.sent) : std::nullopt) {
-      packet.give_up(doubt->reason, doubt->nodes);
+      packet.mark_unknown(doubt->reason, doubt->nodes);
       packet.is_repeat = true;
     }
   }

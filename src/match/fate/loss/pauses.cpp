@@ -26,14 +26,14 @@ std::vector<Time> arrivals_of(const Window& window) {
 
 /// When those answers left that would have been strangers, had the tap missed them. One that crosses a NAT or a tunnel
 /// may then arrive on no lane.
-std::vector<Time> telling_answers(const Ledger& back) {
+std::vector<Time> telling_answers(const PacketBalance& back) {
   const Trails by_rewriting(back, [](const Account& account) { return account.is_rewritten ? uint64_t{1} : 0; });
   return by_rewriting.at(0).matched;
 }
 
 /// The delays that a packet may have had, going by those of the lane's matches.
-DelayRange likely_delays(const Ledger& ledger, std::span<const Time> more = {}) {
-  auto [least, most] = ledger.delays();
+DelayRange likely_delays(const PacketBalance& balance, std::span<const Time> more = {}) {
+  auto [least, most] = balance.delays();
   if (!more.empty()) most = std::max(most, std::ranges::max(more));
   const Time room = most - least + in_micros(batch::fold_window);
   return {least - room, most + room};
@@ -99,7 +99,7 @@ std::vector<Blindness> long_or_recurring(const std::vector<Blindness>& pauses) {
 
 /// Had the tap been dark for so long, it would have missed some of the lane's answers, which would be strangers. A
 /// pause in which it saw answers is that of another interface than theirs, so they say nothing of it.
-void drop_what_answers_rule_out(const Ledger& back, std::vector<Blindness>& pauses) {
+void drop_what_answers_rule_out(const PacketBalance& back, std::vector<Blindness>& pauses) {
   const Trail answers{back.all_matches()};
   const auto has_no_answer = [&](const Blindness& pause) {
     const Time edge = (pause.end - pause.begin) / 4;
@@ -121,7 +121,7 @@ bool arrives_throughout(const Trail& arrivals, const Blindness& spell) {
   return arrivals.matched_within(middle - reach, middle) > 0 && arrivals.matched_within(middle, middle + reach) > 0;
 }
 
-/// What one far tap saw of the lane. A ledger has a packet as matched if any tap saw it.
+/// What one far tap saw of the lane. A balance has a packet as matched if any tap saw it.
 class TapsView {
  public:
   TapsView(const Window& window, Node node) : track_(*window.route.track) {
@@ -192,7 +192,7 @@ class TapsView {
 
 /// A pause in which the lane went on arriving is that of one interface. That may be one of a bundle, but not if the
 /// lane lacks no more in such pauses than while the whole tap is busy. `spells` has all its pauses and blind times.
-void drop_other_interfaces(const Ledger& forth, const TapsView& tap, const Spells& spells,
+void drop_other_interfaces(const PacketBalance& forth, const TapsView& tap, const Spells& spells,
                            std::vector<Blindness>& pauses) {
   if (!tap.missing_copies().matched.empty()) return;
   const auto is_partial = [&](const Blindness& pause) { return arrives_throughout(tap.all_arrivals(), pause); };
@@ -213,7 +213,7 @@ void drop_other_interfaces(const Ledger& forth, const TapsView& tap, const Spell
       *sum = {sum->sent + 1, sum->missing + missing};
   };
   for (const Time sent : forth.all_matches()) count(sent, 0);
-  for (const Loose& one : forth.missing()) count(one.at, 1);
+  for (const Unmatched& one : forth.missing()) count(one.at, 1);
   if (light.missing < more_than_strays) return;
   const double expected = light.missing * dark.sent / light.sent;
   if (dark.missing <= expected + 3 * std::sqrt(expected * (1 + dark.sent / light.sent)))
@@ -224,9 +224,9 @@ void drop_other_interfaces(const Ledger& forth, const TapsView& tap, const Spell
 class Darkness {
  public:
   /// The tap may have been dark in any of `spells`.
-  Darkness(const Ledger& ledger, const TapsView& tap, const Spells& spells)
-      : ledger_(ledger), tap_(tap), due_(likely_delays(ledger, tap.delays_of_copies())) {
-    for (const Loose& one : ledger.missing()) {
+  Darkness(const PacketBalance& balance, const TapsView& tap, const Spells& spells)
+      : balance_(balance), tap_(tap), due_(likely_delays(balance, tap.delays_of_copies())) {
+    for (const Unmatched& one : balance.missing()) {
       if (spells.find(one.at + due_.least, one.at + due_.most, [](const Blindness&) { return true; }) == nullptr)
         unseen_in_light_[run_of(one)].push_back(one.at);
     }
@@ -234,19 +234,19 @@ class Darkness {
 
   /// A connection that times out sends its last packets as a pause begins, so only the later half counts.
   [[nodiscard]] size_t sent_into(const Blindness& pause) const {
-    const Time delay = ledger_.median_delay();
+    const Time delay = balance_.median_delay();
     const Time middle = std::midpoint(pause.begin, pause.end);
     return tap_.missing_copies().matched_within(middle, pause.end) +
-           std::ranges::count_if(between(ledger_.unarrived(), middle - delay, pause.end - delay),
-                                 [&](const Loose& one) { return !is_lost_anyway(one); });
+           std::ranges::count_if(between(balance_.unarrived(), middle - delay, pause.end - delay),
+                                 [&](const Unmatched& one) { return !is_lost_anyway(one); });
   }
 
   /// Whether a run of packets was due in any part of it, and none came. A fibre with steady traffic reports such a hole
   /// itself, but not one whose senders stall for the rest of the pause.
   [[nodiscard]] bool leaves_a_hole(const Blindness& pause) const {
-    const Time delay = ledger_.median_delay();
-    const auto due = between(ledger_.unarrived(), pause.begin - delay, pause.end - delay);
-    const auto missing = std::ranges::count_if(due, [&](const Loose& one) { return !is_lost_anyway(one); });
+    const Time delay = balance_.median_delay();
+    const auto due = between(balance_.unarrived(), pause.begin - delay, pause.end - delay);
+    const auto missing = std::ranges::count_if(due, [&](const Unmatched& one) { return !is_lost_anyway(one); });
     return std::cmp_greater(missing, more_than_strays) && !arrives_throughout(tap_.all_arrivals(), pause);
   }
 
@@ -258,12 +258,12 @@ class Darkness {
       sent += sent_into(pause);
       time += (pause.end - pause.begin) / 2;
     }
-    const auto packets = static_cast<double>(ledger_.matched() + ledger_.unarrived().size());
-    const auto span = static_cast<double>(time_of(ledger_.slots().end - ledger_.slots().begin));
+    const auto packets = static_cast<double>(balance_.matched() + balance_.unarrived().size());
+    const auto span = static_cast<double>(time_of(balance_.slots().end - balance_.slots().begin));
     return 2 * sent >= more_than_strays && 2 * static_cast<double>(sent) >= packets * static_cast<double>(time) / span;
   }
 
-  [[nodiscard]] bool may_hide(const Loose& one, FlowId flow, const Blindness& spell) const {
+  [[nodiscard]] bool may_hide(const Unmatched& one, FlowId flow, const Blindness& spell) const {
     return one.at + due_.most >= spell.begin && one.at + due_.least < spell.end && !is_lost_anyway(one) &&
            !arrives_throughout(tap_.arrivals_of(flow), spell);
   }
@@ -272,17 +272,17 @@ class Darkness {
   /// A flow's missing packets between two of its matches.
   using Run = std::pair<const Account*, Time>;
 
-  static Run run_of(const Loose& one) {
+  static Run run_of(const Unmatched& one) {
     return {one.account, one.account->trail.matches_around(one.at).first.value_or(0)};
   }
   /// Its flow stays away while the tap is busy too, both before and after.
-  [[nodiscard]] bool is_lost_anyway(const Loose& one) const {
+  [[nodiscard]] bool is_lost_anyway(const Unmatched& one) const {
     const auto run = unseen_in_light_.find(run_of(one));
     return run != unseen_in_light_.end() && run->second.size() >= more_than_strays && run->second.front() <= one.at &&
            one.at <= run->second.back();
   }
 
-  const Ledger& ledger_;
+  const PacketBalance& balance_;
   const TapsView& tap_;
   DelayRange due_;
   boost::unordered_flat_map<Run, std::vector<Time>> unseen_in_light_;
@@ -314,7 +314,7 @@ void discount_pauses(Window& window, Time lead, std::vector<Blindness>& blind) {
   };
   // A partner's answers say nothing of this tap.
   if (!is_single(window.route.stages[window.to]) || std::ranges::none_of(blind, is_brief)) return;
-  const Ledger back(window, reverse_stretch(window, window.from, window.to), lead);
+  const PacketBalance back(window, reverse_stretch(window, window.from, window.to), lead);
   const std::vector<Time> answers = telling_answers(back);
   if (answers.size() < long_run || !back.strangers().empty() || like_numbers * back.missing().size() > answers.size())
     return;
@@ -353,8 +353,8 @@ std::vector<Blindness> take_rests(Window& window, const ClockAgreement& agreemen
   constexpr size_t matches_that_show_delays = 100;
   std::vector<Blindness> rests;
   if (agreement.doubted != 0 || std::ranges::count(blind, Reason::tap_silent, &Blindness::reason) == 0) return rests;
-  const Ledger forth(window, forward_stretch(window, window.from, window.to),
-                     std::max(window.slack, -agreement.delays.least));
+  const PacketBalance forth(window, forward_stretch(window, window.from, window.to),
+                            std::max(window.slack, -agreement.delays.least));
   if (forth.matched() < matches_that_show_delays) return rests;
   const DelayRange due{std::max(likely_delays(forth).least, agreement.delays.least),
                        std::min(likely_delays(forth).most, agreement.delays.most)};
@@ -390,8 +390,8 @@ std::vector<Blindness> take_rests(Window& window, const ClockAgreement& agreemen
   return rests;
 }
 
-void excuse_due_in_the_dark(const Window& window, const std::function<Ledger&()>& forth,
-                            const std::function<Ledger&()>& back, std::span<Packet> packets) {
+void excuse_due_in_the_dark(const Window& window, const std::function<PacketBalance&()>& forth,
+                            const std::function<PacketBalance&()>& back, std::span<Packet> packets) {
   for_each_node(window.route.stages[window.to], [&](Node node) {
     const std::vector<SlotRange> empty_runs = dark_slots(window, node);
     const std::vector<Blindness> listed = listed_pauses(window, node);
@@ -420,10 +420,10 @@ void excuse_due_in_the_dark(const Window& window, const std::function<Ledger&()>
                          [&](const Blindness& pause) { return darkness.leaves_a_hole(pause); });
     for (Packet& packet : packets) {
       if (packet.fate != Fate::missing || !packet.probes.contains(node)) continue;
-      const Loose one{.at = packet.sent->at(), .account = &forth().account_of(packet.group->flow)};
+      const Unmatched one{.at = packet.sent->at(), .account = &forth().account_of(packet.group->flow)};
       if (std::ranges::any_of(
               dark, [&](const Blindness& spell) { return darkness.may_hide(one, packet.group->flow, spell); }))
-        packet.give_up(Reason::inconclusive, only(node));
+        packet.mark_unknown(Reason::inconclusive, only(node));
     }
   });
 }

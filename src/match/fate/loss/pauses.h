@@ -4,7 +4,7 @@
 #pragma once
 
 #include "match/fate/loss/clock_agreement.h"
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 
 namespace sojourn::match {
 
@@ -19,8 +19,8 @@ void discount_pauses(Window& window, Time lead, std::vector<Blindness>& blind);
 
 /// The reverse: a tap takes a mirror that flaps regularly for bursty traffic, and vouches for its pauses. This makes
 /// `inconclusive` the packets that were due in one, if the lane went on sending all through it.
-void excuse_due_in_the_dark(const Window& window, const std::function<Ledger&()>& forth,
-                            const std::function<Ledger&()>& back, std::span<Packet> packets);
+void excuse_due_in_the_dark(const Window& window, const std::function<PacketBalance&()>& forth,
+                            const std::function<PacketBalance&()>& back, std::span<Packet> packets);
 
 /// The pauses that a tap lists, each in one piece.
 [[nodiscard]] std::vector<Blindness> listed_pauses(const Window& window, Node node);

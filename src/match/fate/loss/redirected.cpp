@@ -30,13 +30,13 @@ NodeSet hub_taps_of(const Window& window) {
 /// How the packets fared that entered at one probe.
 class Entrance {
  public:
-  Entrance(const Window& window, const Ledger& ledger, Node node) {
-    for (const Account& account : ledger.accounts()) {
+  Entrance(const Window& window, const PacketBalance& balance, Node node) {
+    for (const Account& account : balance.accounts()) {
       if (account.trail.nodes.contains(node)) std::ranges::copy(account.trail.matched, std::back_inserter(matches_));
     }
     std::ranges::sort(matches_);
-    std::ranges::copy_if(ledger.unarrived(), std::back_inserter(unarrived_),
-                         [&](const Loose& one) { return one.node == node; });
+    std::ranges::copy_if(balance.unarrived(), std::back_inserter(unarrived_),
+                         [&](const Unmatched& one) { return one.node == node; });
     const Time usual_gap = (window.end() - window.begin()) / (std::ssize(matches_) + 1);
     longest_gap_ = std::max(std::min(static_cast<Time>(long_run) * usual_gap, window.loss_wait), slot_time);
   }
@@ -48,7 +48,7 @@ class Entrance {
     const Time from = next != matches_.begin() ? next[-1] : (unarrived_.empty() ? sent : unarrived_.front().at);
     const Time to = next != matches_.end() ? *next : (unarrived_.empty() ? sent : unarrived_.back().at);
     if (to - from <= slot_time) return true;
-    const auto is_anothers = [&](const Loose& one) {
+    const auto is_anothers = [&](const Unmatched& one) {
       return one.account->server != server || !one.account->trail.matched.empty();
     };
     return to - from <= longest_gap_ && std::ranges::count_if(between(unarrived_, from, to), is_anothers) < 2;
@@ -56,7 +56,7 @@ class Entrance {
 
  private:
   std::vector<Time> matches_;
-  std::vector<Loose> unarrived_;
+  std::vector<Unmatched> unarrived_;
   Time longest_gap_;
 };
 
@@ -71,54 +71,54 @@ using Servers = boost::unordered_flat_map<uint32_t, Server>;
 
 /// When the last packet left that crossed, if only datagrams have left since, and the way back has not stopped too. A
 /// balancer may then have taken the whole path. Any other outage waits for no hub.
-std::optional<Time> stop_of_a_one_way_path(const Window& window, const Ledger& ledger) {
+std::optional<Time> stop_of_a_one_way_path(const Window& window, const PacketBalance& balance) {
   Time last = INT64_MIN;
-  for (const Account& account : ledger.accounts()) {
+  for (const Account& account : balance.accounts()) {
     if (!account.trail.matched.empty()) last = std::max(last, account.trail.matched.back());
   }
-  const auto is_a_later_segment = [&](const Loose& one) { return one.at > last && one.account->is_tcp(); };
+  const auto is_a_later_segment = [&](const Unmatched& one) { return one.at > last && one.account->is_tcp(); };
   const auto runs_back_at = [&](Stage stage) {
     return records_in(window.route.reverse->blocks(opposite(stage), {window.own_slots.end, window.slots.end})) > 0;
   };
-  if (std::ranges::any_of(ledger.unarrived(), is_a_later_segment) ||
+  if (std::ranges::any_of(balance.unarrived(), is_a_later_segment) ||
       (runs_back_at(window.to) && !runs_back_at(window.from)))
     return std::nullopt;
   return last;
 }
 
 /// The missing packets of flows that do not cross afterwards, in no outage that the path's ends can tell.
-std::vector<Packet*> ends_of_flows(const Window& window, Ledger& ledger, std::span<Packet> packets) {
+std::vector<Packet*> ends_of_flows(const Window& window, PacketBalance& balance, std::span<Packet> packets) {
   std::vector<Packet*> ends;
   std::map<Node, Entrance> entrances;
-  const std::optional<Time> stop = stop_of_a_one_way_path(window, ledger);
+  const std::optional<Time> stop = stop_of_a_one_way_path(window, balance);
   for (Packet& packet : packets) {
     if (!may_be_disguised(window, packet) || is_multicast(window.route, packet.group->flow)) continue;
-    const Account& account = ledger.account_of(packet.group->flow);
+    const Account& account = balance.account_of(packet.group->flow);
     const Node node = packet.sent->node;
     const Time sent = packet.sent->at();
     if (account.trail.matched_after(sent)) continue;
     if ((stop && sent > *stop) ||
-        entrances.try_emplace(node, window, ledger, node).first->second.is_open_at(sent, account.server))
+        entrances.try_emplace(node, window, balance, node).first->second.is_open_at(sent, account.server))
       ends.push_back(&packet);
   }
   return ends;
 }
 
 /// Those that lack more packets than chance loses.
-Servers singled_out(Ledger& ledger, std::span<Packet* const> ends) {
+Servers singled_out(PacketBalance& balance, std::span<Packet* const> ends) {
   Servers servers;
   for (Packet* packet : ends) {
-    const Account& account = ledger.account_of(packet->group->flow);
+    const Account& account = balance.account_of(packet->group->flow);
     if (account.trail.matched.empty()) servers[account.server].suspects.push_back(packet);
   }
   if (servers.empty()) return servers;
-  for (const Account& account : ledger.accounts()) {
+  for (const Account& account : balance.accounts()) {
     const auto server = servers.find(account.server);
     if (server == servers.end()) continue;
     server->second.packets += account.trail.matched.size() + account.trail.missing;
     server->second.vanished += account.trail.matched.empty() ? account.trail.missing : 0;
   }
-  const double odds = std::max(ledger.share_missing(0), least_odds);
+  const double odds = std::max(balance.share_missing(0), least_odds);
   erase_if(servers, [&](const auto& server) {
     return !is_beyond_chance(server.second.vanished, odds * static_cast<double>(server.second.packets), 1e-2);
   });
@@ -269,13 +269,13 @@ class HubTraces {
 };
 
 /// Returns whether a flow of any of the servers is shown not to have moved. Something then drops flows.
-bool note_signs(const Window& window, Ledger& ledger, const HubTraces& traces, Servers& servers) {
+bool note_signs(const Window& window, PacketBalance& balance, const HubTraces& traces, Servers& servers) {
   bool has_drops = false;
   const SlotRange so_far{window.slots.begin, window.own_slots.end};
   window.route.track->groups().for_each_irregular(so_far, any_scatter, [&](const Group& group) {
     const auto sent = group.within(window.from, so_far);
     if (sent.empty() || !group.within(window.to, window.slots).empty() || !traces.would_list(group, sent[0])) return;
-    const Account& account = ledger.account_of(group.flow);
+    const Account& account = balance.account_of(group.flow);
     if (!account.trail.matched.empty()) return;
     const bool has_moved = traces.show_it_moved(group, sent[0]);
     if (const auto server = servers.find(account.server); server != servers.end()) {
@@ -317,17 +317,17 @@ boost::unordered_flat_set<uint32_t> servers_moved_earlier(Window& window, NodeSe
 }
 
 /// Of the `ends`, those of a flow or a path that has lacked more than a few packets since its last arrival.
-std::vector<Packet*> long_stops(Ledger& ledger, std::span<Packet* const> ends) {
+std::vector<Packet*> long_stops(PacketBalance& balance, std::span<Packet* const> ends) {
   boost::unordered_flat_map<const Account*, size_t> of_flows;
   size_t of_the_path = 0;
-  const Time last = ledger.matched() > 0 ? ledger.all_matches().back() : INT64_MIN;
-  for (const Loose& one : ledger.missing()) {
+  const Time last = balance.matched() > 0 ? balance.all_matches().back() : INT64_MIN;
+  for (const Unmatched& one : balance.missing()) {
     of_flows[one.account] += one.account->trail.matched_after(one.at) ? 0 : 1;
     of_the_path += one.at > last ? 1 : 0;
   }
   std::vector<Packet*> stopped;
   std::ranges::copy_if(ends, std::back_inserter(stopped), [&](const Packet* one) {
-    return one->fate != Fate::unknown && (of_flows[&ledger.account_of(one->group->flow)] > few_packets ||
+    return one->fate != Fate::unknown && (of_flows[&balance.account_of(one->group->flow)] > few_packets ||
                                           (one->sent->at() > last && of_the_path > few_packets));
   });
   return stopped;
@@ -344,28 +344,28 @@ void excuse_stops_at_blind_hubs(Window& window, NodeSet taps, const HubTraces& t
     if (!blind) continue;
     const bool came = traces.came_by(group, *packet->sent) != 0;
     if (!came && traces.show_it_leave_moved(group, *packet->sent, first_of(blind->nodes))) {
-      packet->give_up(Reason::packets_rewritten, window.route.stages[window.to]);
+      packet->mark_unknown(Reason::packets_rewritten, window.route.stages[window.to]);
       continue;
     }
     if (!came && !moved_earlier) moved_earlier = servers_moved_earlier(window, taps);
     if (came || moved_earlier->contains(end_of(window.route.track->flow(group.flow), packet::Side::destination)))
-      packet->give_up(blind->reason, blind->nodes);
+      packet->mark_unknown(blind->reason, blind->nodes);
   }
 }
 
 }  // namespace
 
-void excuse_redirected(Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets) {
+void excuse_redirected(Window& window, const std::function<PacketBalance&()>& balance, std::span<Packet> packets) {
   const NodeSet taps = hub_taps_of(window);
   if (taps == 0 || std::ranges::none_of(packets, [&](const Packet& one) { return may_be_disguised(window, one); }))
     return;
-  std::vector<Packet*> ends = ends_of_flows(window, ledger(), packets);
-  Servers servers = singled_out(ledger(), ends);
+  std::vector<Packet*> ends = ends_of_flows(window, balance(), packets);
+  Servers servers = singled_out(balance(), ends);
   // Any other server answers a segment, and that shows where it went.
-  const auto is_a_segment = [&](const Packet* one) { return ledger().account_of(one->group->flow).is_tcp(); };
+  const auto is_a_segment = [&](const Packet* one) { return balance().account_of(one->group->flow).is_tcp(); };
   // Connections that die with them show that they were dropped, whatever a blind tap may have missed.
   const bool has_dead_connections = std::ranges::any_of(ends, [&](const Packet* one) {
-    return is_a_segment(one) && ledger().account_of(one->group->flow).trail.missing > 1;
+    return is_a_segment(one) && balance().account_of(one->group->flow).trail.missing > 1;
   });
   std::erase_if(ends, is_a_segment);
   if ((servers.empty() && ends.empty()) || !window.require(taps | source_taps_of(window), window.slots)) return;
@@ -375,23 +375,23 @@ void excuse_redirected(Window& window, const std::function<Ledger&()>& ledger, s
   };
   // A few packets, or a path on which nothing crosses, are excused only by a packet that was plainly moved.
   const bool has_a_balancer =
-      (ledger().matched() == 0 || std::ranges::any_of(ends, may_be_moved)) && shows_a_balancer(window, traces);
+      (balance().matched() == 0 || std::ranges::any_of(ends, may_be_moved)) && shows_a_balancer(window, traces);
   for (Packet* packet : ends) {
     if (!has_a_balancer || !may_be_moved(packet)) continue;
     const bool is_traced = traces.would_list(*packet->group, *packet->sent);
-    packet->give_up(is_traced ? Reason::packets_rewritten : Reason::inconclusive, window.route.stages[window.to]);
+    packet->mark_unknown(is_traced ? Reason::packets_rewritten : Reason::inconclusive, window.route.stages[window.to]);
   }
-  if (!has_dead_connections) excuse_stops_at_blind_hubs(window, taps, traces, long_stops(ledger(), ends));
-  if (servers.empty() || (ledger().matched() == 0 && !has_a_balancer)) return;
-  const bool has_drops = note_signs(window, ledger(), traces, servers);
+  if (!has_dead_connections) excuse_stops_at_blind_hubs(window, taps, traces, long_stops(balance(), ends));
+  if (servers.empty() || (balance().matched() == 0 && !has_a_balancer)) return;
+  const bool has_drops = note_signs(window, balance(), traces, servers);
   std::optional<HubSightings> sightings;
   // A hub that drops a share of all packets takes whole flows only if they are short.
   const auto is_whole = [&](const Server& server, const Packet& packet) {
-    return server.vanished == server.packets || ledger().account_of(packet.group->flow).trail.missing > few_packets;
+    return server.vanished == server.packets || balance().account_of(packet.group->flow).trail.missing > few_packets;
   };
   // With no trace either way.
   const auto may_have_moved = [&](const Server& server, const Packet& packet) {
-    if (has_drops || !is_whole(server, packet) || ledger().matched() == 0 || (taps & window.route.on_the_way) == 0)
+    if (has_drops || !is_whole(server, packet) || balance().matched() == 0 || (taps & window.route.on_the_way) == 0)
       return false;
     if (!sightings) sightings.emplace(window);
     if (window.lacking() != 0) return true;
@@ -402,13 +402,13 @@ void excuse_redirected(Window& window, const std::function<Ledger&()>& ledger, s
   for (const auto& [name, server] : servers) {
     for (Packet* packet : server.suspects) {
       if (traces.show_it_moved(*packet->group, *packet->sent)) {
-        packet->give_up(Reason::packets_rewritten, window.route.stages[window.to]);
+        packet->mark_unknown(Reason::packets_rewritten, window.route.stages[window.to]);
       } else if (!traces.would_list(*packet->group, *packet->sent) &&
                  (server.has_moved || may_have_moved(server, *packet))) {
-        packet->give_up(Reason::inconclusive, window.route.stages[window.to]);
+        packet->mark_unknown(Reason::inconclusive, window.route.stages[window.to]);
       } else if (server.has_moved || (!has_dead_connections && is_whole(server, *packet))) {
         if (const auto blind = traces.hidden_by(*packet->group, *packet->sent))
-          packet->give_up(blind->reason, blind->nodes);
+          packet->mark_unknown(blind->reason, blind->nodes);
       }
     }
   }

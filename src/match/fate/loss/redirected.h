@@ -4,11 +4,11 @@
 // the path has nothing but datagrams that get no answer.
 #pragma once
 
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 
 namespace sojourn::match {
 
 /// Makes unknown the missing packets that a hub moved, or may have moved with no trace.
-void excuse_redirected(Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets);
+void excuse_redirected(Window& window, const std::function<PacketBalance&()>& balance, std::span<Packet> packets);
 
 }  // namespace sojourn::match

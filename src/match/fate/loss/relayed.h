@@ -3,11 +3,11 @@
 // answer either, which probes count (packet/unanswered.h).
 #pragma once
 
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 
 namespace sojourn::match {
 
 /// Makes unknown the missing packets to a port that gets none through, whenever such a frame came in time.
-void excuse_relayed(const Window& window, const std::function<Ledger&()>& forth, std::span<Packet> packets);
+void excuse_relayed(const Window& window, const std::function<PacketBalance&()>& forth, std::span<Packet> packets);
 
 }  // namespace sojourn::match

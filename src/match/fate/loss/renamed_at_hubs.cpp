@@ -20,16 +20,16 @@ bool shows_a_hubs_nat(const Window& window, const StageTraces& traces) {
 
 }  // namespace
 
-void excuse_untraced_at_hubs(const Window& window, const StageTraces& traces, const std::function<Ledger&()>& ledger,
-                             std::span<Packet> packets) {
+void excuse_untraced_at_hubs(const Window& window, const StageTraces& traces,
+                             const std::function<PacketBalance&()>& balance, std::span<Packet> packets) {
   std::optional<bool> has_a_nat;
   for (Packet& packet : packets) {
     if (!may_be_disguised(window, packet) || traces.would_list_from_a_hub(*packet.group, *packet.sent)) continue;
     if (!has_a_nat) has_a_nat = shows_a_hubs_nat(window, traces);
     if (!*has_a_nat) return;
-    const Account& account = ledger().account_of(packet.group->flow);
+    const Account& account = balance().account_of(packet.group->flow);
     if (account.is_rewritten || account.trail.matched.empty())
-      packet.give_up(Reason::inconclusive, window.route.stages[window.to]);
+      packet.mark_unknown(Reason::inconclusive, window.route.stages[window.to]);
   }
 }
 
@@ -56,11 +56,12 @@ void doubt_steps_off_the_lane(Window& window, std::span<Packet> steps) {
     const StageTraces::Found found = traces.find(*route.track, *step.group, left.front(), slots);
     if (!found.is_sure) continue;
     flow->second |= found.node;
-    if (step.fate == Fate::lost) step.give_up(Reason::packets_rewritten, found.node);
+    if (step.fate == Fate::lost) step.mark_unknown(Reason::packets_rewritten, found.node);
   }
   for (Packet& step : steps) {
     if (step.fate != Fate::lost || traces.would_list_from_a_hub(*step.group, *step.sent)) continue;
-    if (const NodeSet nodes = traced_at.at(step.group->flow); nodes != 0) step.give_up(Reason::inconclusive, nodes);
+    if (const NodeSet nodes = traced_at.at(step.group->flow); nodes != 0)
+      step.mark_unknown(Reason::inconclusive, nodes);
   }
 }
 

@@ -58,7 +58,7 @@ void excuse_renamed_senders(const Window& window, std::span<Packet> packets) {
     // If packets that arrive have such traces too, the other site merely sends the same data.
     if (packet.fate == Fate::missing && flow != flows.end() && flow->second.of_missing != 0 &&
         !flow->second.of_delivered)
-      packet.give_up(Reason::packets_rewritten, flow->second.of_missing);
+      packet.mark_unknown(Reason::packets_rewritten, flow->second.of_missing);
   }
 }
 

@@ -16,7 +16,7 @@
 namespace sojourn::match {
 namespace {
 
-/// False if a ledger would show no rewriting. On a busy lane it costs far less, since it reads no plain record.
+/// False if a balance would show no rewriting. On a busy lane it costs far less, since it reads no plain record.
 bool may_show_rewriting(const Window& window, const StageTraces& traces) {
   const Track& track = *window.route.track;
   if (track.has_aliases() || records_in(track.blocks(window.to, window.slots)) <= most_quiet_records) return true;
@@ -43,19 +43,20 @@ bool may_have_come_from_outside(const Window& window, const Packet& packet) {
 }
 
 /// False if may_have_passed_untraced() would be. `is_rewriting` keeps an answer for the window's next packet.
-bool needs_the_ledger(const Window& window, const StageTraces& traces, const Packet& packet,
-                      std::optional<bool>& is_rewriting) {
+bool needs_the_balance(const Window& window, const StageTraces& traces, const Packet& packet,
+                       std::optional<bool>& is_rewriting) {
   if (!is_rewriting) is_rewriting = !traces.were_kept() || may_show_rewriting(window, traces);
   return *is_rewriting ||
          (!traces.would_list(*packet.group, *packet.sent) && may_have_come_from_outside(window, packet));
 }
 
 /// For a packet that would have left no trace: only a watch kept it, traces were shed, or the far probe kept none.
-bool may_have_passed_untraced(const Window& window, const StageTraces& traces, Ledger& ledger, const Packet& packet) {
-  if (traces.would_list(*packet.group, *packet.sent) && nothing_came_when_due(window, ledger, packet)) return false;
-  const Account& account = ledger.account_of(packet.group->flow);
+bool may_have_passed_untraced(const Window& window, const StageTraces& traces, PacketBalance& balance,
+                              const Packet& packet) {
+  if (traces.would_list(*packet.group, *packet.sent) && nothing_came_when_due(window, balance, packet)) return false;
+  const Account& account = balance.account_of(packet.group->flow);
   const Time sent = packet.sent->at();
-  if (account.is_rewritten || (account.trail.matched.empty() && (ledger.shows_rewriting() || !traces.were_kept())))
+  if (account.is_rewritten || (account.trail.matched.empty() && (balance.shows_rewriting() || !traces.were_kept())))
     return true;
   // One that is only beyond the even sample could have hidden in another flow of the lane, but not off it.
   if (traces.would_list(*packet.group, *packet.sent)) return false;
@@ -86,15 +87,15 @@ SlotRange slots_due(const Window& window, DelayRange wait, Time sent) {
 /// A packet that the far stage may have thinned under another name is lost only if its flow's name there is known:
 /// it crossed both before and after.
 void excuse_thinned_elsewhere(const Window& window, const Shedding& far_rates, SlotRange due,
-                              const std::function<Ledger&()>& ledger, std::span<Packet> packets) {
+                              const std::function<PacketBalance&()>& balance, std::span<Packet> packets) {
   std::optional<uint8_t> bits;
   for (Packet& packet : packets) {
     if (!may_be_disguised(window, packet) || far_rates.is_even(*packet.group, *packet.sent)) continue;
     if (!bits) bits = shed_bits_of_unknown_names(window, due);
     if (far_rates.zeros_of(*packet.group, *packet.sent) >= *bits) continue;
-    const auto [before, after] = ledger().account_of(packet.group->flow).trail.matches_around(packet.sent->at());
-    if ((!before || !after) && !nothing_came_when_due(window, ledger(), packet))
-      packet.give_up(Reason::inconclusive, window.route.stages[window.to]);
+    const auto [before, after] = balance().account_of(packet.group->flow).trail.matches_around(packet.sent->at());
+    if ((!before || !after) && !nothing_came_when_due(window, balance(), packet))
+      packet.mark_unknown(Reason::inconclusive, window.route.stages[window.to]);
   }
 }
 
@@ -183,12 +184,12 @@ bool may_split_datagrams(const Window& window) {
 /// Where other packets are being rewritten, a trace that may be somebody else's may as well be the packet's own.
 void excuse_beside_rewriting(const Window& window, std::span<Packet* const> traced, std::span<const Packet> packets) {
   if (traced.empty() || std::ranges::count(packets, Reason::packets_rewritten, &Packet::reason) == 0) return;
-  for (Packet* packet : traced) packet->give_up(Reason::inconclusive, window.route.stages[window.to]);
+  for (Packet* packet : traced) packet->mark_unknown(Reason::inconclusive, window.route.stages[window.to]);
 }
 
 }  // namespace
 
-void excuse_rewritten(Window& window, DelayRange wait, const std::function<Ledger&()>& ledger,
+void excuse_rewritten(Window& window, DelayRange wait, const std::function<PacketBalance&()>& balance,
                       std::span<Packet> packets) {
   const Track& track = *window.route.track;
   const NodeSet far = window.route.stages[window.to];
@@ -225,29 +226,29 @@ void excuse_rewritten(Window& window, DelayRange wait, const std::function<Ledge
     if (seen != 0 && !is_in_time && is_a_second_feed(window, near_traces, packet, seen_in)) continue;
     const auto is_twin = [&](const Sighting& one) { return same_bytes(one, *packet.sent); };
     if (seen != 0 && splits_datagrams && track.flow(packet.group->flow).proto == udp) {
-      packet.give_up(Reason::offload, only(packet.sent->node));
+      packet.mark_unknown(Reason::offload, only(packet.sent->node));
     } else if (is_sure) {
       // The partner may be that of a twin which crossed unchanged, or of any like packet that was off the lane already.
       const bool has_twins = std::ranges::any_of(packet.group->within(window.to, window.slots), is_twin);
       const bool has_rival = !is_in_time && near_traces.find(track, *packet.group, *packet.sent, seen_in).is_sure;
       const Reason reason = has_rival ? Reason::inconclusive : Reason::packets_rewritten;
-      packet.give_up(has_twins ? Reason::identical_packets : reason, seen);
+      packet.mark_unknown(has_twins ? Reason::identical_packets : reason, seen);
     } else if (const NodeSet unsure =
                    seen | traces.find_edited_syn(window, *packet.group, *packet.sent, slots_due(window, wait, sent));
                unsure != 0) {
-      packet.give_up(Reason::inconclusive, unsure);
+      packet.mark_unknown(Reason::inconclusive, unsure);
     } else if ((!traces.would_list(*packet.group, *packet.sent) || !far_rates.is_even(*packet.group, *packet.sent)) &&
-               needs_the_ledger(window, traces, packet, is_rewriting) &&
-               may_have_passed_untraced(window, traces, ledger(), packet)) {
-      packet.give_up(Reason::inconclusive, far);
+               needs_the_balance(window, traces, packet, is_rewriting) &&
+               may_have_passed_untraced(window, traces, balance(), packet)) {
+      packet.mark_unknown(Reason::inconclusive, far);
     }
   }
   excuse_beside_rewriting(window, with_lookalikes, packets);
-  excuse_thinned_elsewhere(window, far_rates, seen_in, ledger, packets);
-  excuse_untraced_at_hubs(window, traces, ledger, packets);
-  excuse_redirected(window, ledger, packets);
-  excuse_translated_errors(window, ledger, packets);
-  // A pair from any part of the window gives its flow a match in the ledger, so any must be able to show new IDs.
+  excuse_thinned_elsewhere(window, far_rates, seen_in, balance, packets);
+  excuse_untraced_at_hubs(window, traces, balance, packets);
+  excuse_redirected(window, balance, packets);
+  excuse_translated_errors(window, balance, packets);
+  // A pair from any part of the window gives its flow a match in the balance, so any must be able to show new IDs.
   excuse_proxied(window, traces, Strangers(window, forth, window.slots, -wait.least), packets);
 }
 

@@ -112,7 +112,7 @@ TEST(Rewritten, BatchesWithoutTracesGiveLossOnlyToFlowsThatCross) {
   EXPECT_EQ(lab.flow(3000).counts, (Counts{700, 0, 100}));
 }
 
-/// Half of the lane is disguised, which is enough for the ledger to be thinned.
+/// Half of the lane is disguised, which is enough for the balance to be thinned.
 TEST(Rewritten, ABusyLaneKeepsItsLoss) {
   for (const bool keeps_cores : {true, false}) {
     Lab lab;

@@ -158,14 +158,14 @@ bool SpecimenComparison::may_all_be_lost(const Packet& packet, double share_lost
   return specimens >= packet::specimens_of_a_flow && std::pow(share_lost, specimens) > most_hidden;
 }
 
-bool SpecimenComparison::show_that_nothing_came_for(const Packet& packet, const Ledger& ledger) {
+bool SpecimenComparison::show_that_nothing_came_for(const Packet& packet, const PacketBalance& balance) {
   const std::optional<uint32_t> name = name_of(packet);
   const SlotRange due = due_slots(packet);
   if (!name || due.begin < window_.slots.begin || !lists_all(window_.to, due) || came(*name, due)) return false;
   // A packet that is sampled is no specimen.
   const uint8_t proto = window_.route.track->flow(packet.group->flow).proto;
-  const auto is_alike = [&](const Loose& one) { return one.account->flow.proto == proto; };
-  if (std::ranges::any_of(between(ledger.strangers(), packet.sent->at() - window_.slack, time_of(due.end)), is_alike))
+  const auto is_alike = [&](const Unmatched& one) { return one.account->flow.proto == proto; };
+  if (std::ranges::any_of(between(balance.strangers(), packet.sent->at() - window_.slack, time_of(due.end)), is_alike))
     return false;
   const Unpaired& all = unpaired(0, UINT32_MAX);
   return std::ranges::binary_search(all.renamed, *name) || !has_slot_within(all.strangers, due);

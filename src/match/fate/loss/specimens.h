@@ -5,7 +5,7 @@
 #include <map>
 
 #include "batch/headcount.h"
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 #include "match/fate/packet.h"
 
 namespace sojourn::match {
@@ -30,7 +30,7 @@ class SpecimenComparison {
   /// loss.
   [[nodiscard]] bool may_all_be_lost(const Packet& packet, double share_lost) const;
   /// Whether nothing of its flow came when it was due, and nor did any flow that never left.
-  [[nodiscard]] bool show_that_nothing_came_for(const Packet& packet, const Ledger& ledger);
+  [[nodiscard]] bool show_that_nothing_came_for(const Packet& packet, const PacketBalance& balance);
 
  private:
   struct Listed {

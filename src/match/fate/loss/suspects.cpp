@@ -12,12 +12,12 @@ constexpr ptrdiff_t matches_beside = 4;
 bool has_flow_alibi(const Suspect& suspect) { return suspect.alibi == Alibi::flow; }
 
 /// A flow's first match only makes it known, so it does not count.
-double odds_of_loss(const Ledger& ledger, std::span<const Suspect> suspects) {
+double odds_of_loss(const PacketBalance& balance, std::span<const Suspect> suspects) {
   const auto known =
-      std::ranges::count_if(ledger.accounts(), [](const Account& one) { return !one.trail.matched.empty(); });
+      std::ranges::count_if(balance.accounts(), [](const Account& one) { return !one.trail.matched.empty(); });
   const auto lost =
       std::ranges::count_if(suspects, [](const Suspect& one) { return has_flow_alibi(one) && !one.in_outage; });
-  return static_cast<double>(lost + 1) / static_cast<double>(ledger.matched() - known + 2);
+  return static_cast<double>(lost + 1) / static_cast<double>(balance.matched() - known + 2);
 }
 
 }  // namespace
@@ -28,16 +28,16 @@ bool is_beyond_chance(size_t count, double mean, double chance) {
   return seen > mean && seen - mean + seen * std::log(mean / seen) < std::log(chance);
 }
 
-std::vector<Suspect> suspects_of(const Window& window, Ledger& ledger, std::span<Packet> packets) {
+std::vector<Suspect> suspects_of(const Window& window, PacketBalance& balance, std::span<Packet> packets) {
   const Shedding shedding(*window.route.track, {window.from, window.to}, window.slots);
   std::vector<Suspect> own;
   for (Packet& packet : packets) {
     if (!may_be_disguised(window, packet)) continue;
     own.push_back(
         {{.at = packet.sent->at(),
-          .account = &ledger.account_of(packet.group->flow),
+          .account = &balance.account_of(packet.group->flow),
           .is_extra = !shedding.is_even(*packet.group, *packet.sent),
-          .is_unlisted = !ledger.lists(*packet.group) || !packet.group->within(window.to, window.slots).empty()},
+          .is_unlisted = !balance.lists(*packet.group) || !packet.group->within(window.to, window.slots).empty()},
          &packet});
     if (!packet.stands_in) continue;
     // Any of its twins may be the missing one, so each needs an alibi.
@@ -45,13 +45,13 @@ std::vector<Suspect> suspects_of(const Window& window, Ledger& ledger, std::span
     for (const Sighting* twin : {&twins.front(), &twins.back()})
       own.push_back({{.at = twin->at(), .account = own.back().account, .is_unlisted = true}, &packet});
   }
-  const auto place = [](const Loose& packet) { return std::pair(packet.at, packet.account->name); };
+  const auto place = [](const Unmatched& packet) { return std::pair(packet.at, packet.account->name); };
   std::ranges::sort(own, {}, place);
   std::vector<Suspect> suspects = own;
-  const Spells blind(window.blindness(window.to, ledger.slots()));
-  for (const Loose& missing : ledger.missing()) {
+  const Spells blind(window.blindness(window.to, balance.slots()));
+  for (const Unmatched& missing : balance.missing()) {
     // The far stage saw neither the packet nor its cover.
-    if (blind.find(missing.at + ledger.median_delay(), missing.at + ledger.median_delay()) != nullptr) continue;
+    if (blind.find(missing.at + balance.median_delay(), missing.at + balance.median_delay()) != nullptr) continue;
     if (!std::ranges::binary_search(own, place(missing), {}, place)) suspects.push_back({missing});
   }
   std::ranges::stable_sort(suspects, [](const Suspect& a, const Suspect& b) {
@@ -60,13 +60,13 @@ std::vector<Suspect> suspects_of(const Window& window, Ledger& ledger, std::span
   return suspects;
 }
 
-void mark_outages(const Ledger& ledger, std::span<Suspect> suspects,
+void mark_outages(const PacketBalance& balance, std::span<Suspect> suspects,
                   const std::function<Outage(Time, Time)>& outage_in) {
-  const std::vector<Time>& matched = ledger.all_matches();
+  const std::vector<Time>& matched = balance.all_matches();
   // Sampling may pass over all that another carrier brings meanwhile.
-  const ptrdiff_t least_lost = ledger.lists_all() ? more_than_strays : long_run;
+  const ptrdiff_t least_lost = balance.lists_all() ? more_than_strays : long_run;
   // A witness's time is rounded down, so one that was lost in the outage may seem to have left before it.
-  const Time blur = ledger.has_witnesses() ? batch::witness_step_us : 0;
+  const Time blur = balance.has_witnesses() ? batch::witness_step_us : 0;
   std::vector<std::span<Suspect>> outages;
   for (auto first = suspects.begin(); first != suspects.end();) {
     const auto next = std::ranges::upper_bound(matched, first->at);
@@ -83,7 +83,7 @@ void mark_outages(const Ledger& ledger, std::span<Suspect> suspects,
     if (outage == Outage::total && std::ranges::count_if(run, has_flow_alibi) >= least_lost) outages.push_back(run);
   }
 
-  const double odds = odds_of_loss(ledger, suspects);
+  const double odds = odds_of_loss(balance, suspects);
   // Slow packets may outlast an outage, and so cut its end into gaps. The loss next to a gap shows that.
   const auto edge_beside = [&](Time from, Time to) {
     const auto lost = static_cast<double>(std::ranges::count_if(between(suspects, from, to), has_flow_alibi));

@@ -1,7 +1,7 @@
 // The missing packets of a window, and what speaks for each being lost rather than disguised (cover.h).
 #pragma once
 
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 
 namespace sojourn::match {
 
@@ -16,15 +16,15 @@ inline constexpr double least_odds = 1.0 / 64;
 
 enum class Alibi : uint8_t { none, outage, flow };
 
-struct Suspect : Loose {
+struct Suspect : Unmatched {
   Packet* packet = nullptr;  ///< Null unless it is of the second being judged.
   Alibi alibi = Alibi::none;
   bool in_outage = false;         ///< Also at an outage's edge, where that is no alibi.
   bool outnumbers_cover = false;  ///< It is in an outage that spares the cover.
 
   /// The first reason stands.
-  void give_up(Reason reason, NodeSet nodes) const {
-    if (packet != nullptr && packet->fate != Fate::unknown) packet->give_up(reason, nodes);
+  void mark_unknown(Reason reason, NodeSet nodes) const {
+    if (packet != nullptr && packet->fate != Fate::unknown) packet->mark_unknown(reason, nodes);
   }
 };
 
@@ -35,13 +35,13 @@ inline bool may_be_disguised(const Window& window, const Packet& packet) {
 }
 
 /// In order of time, and with no alibis yet.
-[[nodiscard]] std::vector<Suspect> suspects_of(const Window& window, Ledger& ledger, std::span<Packet> packets);
+[[nodiscard]] std::vector<Suspect> suspects_of(const Window& window, PacketBalance& balance, std::span<Packet> packets);
 
 enum class Outage : uint8_t { none, spares_the_cover, total };
 
 /// Asks `outage_in` about each long run of missing packets with no match among them. Those well inside a total outage
 /// get an alibi from the others there that have one.
-void mark_outages(const Ledger& ledger, std::span<Suspect> suspects,
+void mark_outages(const PacketBalance& balance, std::span<Suspect> suspects,
                   const std::function<Outage(Time, Time)>& outage_in);
 
 /// Whether the flows of which nothing matches lose `missing` packets by more than ordinary loss. For each flow that

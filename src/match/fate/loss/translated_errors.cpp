@@ -21,10 +21,10 @@ bool hashes_quotes(const Window& window) {
 
 class ErrorSigns {
  public:
-  ErrorSigns(const Window& window, const std::function<Ledger&()>& ledger)
+  ErrorSigns(const Window& window, const std::function<PacketBalance&()>& balance)
       : window_(window),
         track_(*window.route.track),
-        ledger_(ledger),
+        balance_(balance),
         rates_(track_, {window.from, window.to}, window.slots) {
     for_each_translation(window, [&](const FlowKey& near, const FlowKey& far) {
       for (const auto end : {&FlowKey::src, &FlowKey::dst}) {
@@ -56,27 +56,27 @@ class ErrorSigns {
   [[nodiscard]] bool has_stand_in(const Packet& packet) const {
     if (strangers_.empty() && !has_witnesses_) return false;
     const FlowKey& flow = track_.flow(packet.group->flow);
-    const Account* account = &ledger_().account_of(packet.group->flow);
-    const Time from = packet.sent->at() + ledger_().delays().least - copy_spacing - batch::witness_step_us;
-    const Time to = packet.sent->at() + ledger_().delays().most + copy_spacing;
+    const Account* account = &balance_().account_of(packet.group->flow);
+    const Time from = packet.sent->at() + balance_().delays().least - copy_spacing - batch::witness_step_us;
+    const Time to = packet.sent->at() + balance_().delays().most + copy_spacing;
     const auto is_its_translation = [&](const Arrival& one) {
       const FlowKey& far = track_.flow(one.flow);
       return far != flow && may_become(flow.src, far.src) && may_become(flow.dst, far.dst);
     };
     // A witness need not have addresses, so it stands in only for a flow that never crosses.
-    const auto is_anothers_witness = [&](const Loose& one) {
+    const auto is_anothers_witness = [&](const Unmatched& one) {
       return one.is_extra && one.account->is_icmp() && one.account != account && account->trail.matched.empty();
     };
     return std::ranges::any_of(between(strangers_, from, to), is_its_translation) ||
-           std::ranges::any_of(between(ledger_().strangers(), from, to), is_anothers_witness);
+           std::ranges::any_of(between(balance_().strangers(), from, to), is_anothers_witness);
   }
 
   /// Whether sampling may have left no sign of it beyond the NAT.
   [[nodiscard]] bool may_be_passed_over(const Packet& packet) const {
     if (packet.sent->one_in_log2 + rates_.bits_of(*packet.group, *packet.sent) == 0) return false;
     // A flow that crosses is one of echoes, and an outage takes errors too.
-    return !ledger_().lists_all() && ledger_().account_of(packet.group->flow).trail.matched.empty() &&
-           ledger_().gap_around(packet.sent->at()) < window_.loss_wait;
+    return !balance_().lists_all() && balance_().account_of(packet.group->flow).trail.matched.empty() &&
+           balance_().gap_around(packet.sent->at()) < window_.loss_wait;
   }
 
  private:
@@ -91,9 +91,9 @@ class ErrorSigns {
 
   const Window& window_;
   const Track& track_;
-  const std::function<Ledger&()>& ledger_;
+  const std::function<PacketBalance&()>& balance_;
   Shedding rates_;
-  std::vector<Arrival> strangers_;  // The ledger leaves out those beyond the even sample.
+  std::vector<Arrival> strangers_;  // The balance leaves out those beyond the even sample.
   bool has_witnesses_ = false;
   boost::unordered_flat_set<uint64_t> translated_;                         // Subnets, as the near stage names them.
   boost::unordered_flat_set<std::pair<uint64_t, uint64_t>> translations_;  // Each with a name at the far stage.
@@ -101,15 +101,16 @@ class ErrorSigns {
 
 }  // namespace
 
-void excuse_translated_errors(const Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets) {
+void excuse_translated_errors(const Window& window, const std::function<PacketBalance&()>& balance,
+                              std::span<Packet> packets) {
   if (!hashes_quotes(window)) return;
   std::optional<ErrorSigns> signs;
   for (Packet& packet : packets) {
     if (!may_be_disguised(window, packet) || !packet::is_icmp(window.route.track->flow(packet.group->flow))) continue;
-    if (!signs) signs.emplace(window, ledger);
+    if (!signs) signs.emplace(window, balance);
     if (!signs->is_translated(window.route.track->flow(packet.group->flow))) continue;
     if (signs->has_stand_in(packet) || signs->may_be_passed_over(packet))
-      packet.give_up(Reason::inconclusive, window.route.stages[window.to]);
+      packet.mark_unknown(Reason::inconclusive, window.route.stages[window.to]);
   }
 }
 

@@ -3,11 +3,12 @@
 // (journal/bugs/rates-1.md).
 #pragma once
 
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 
 namespace sojourn::match {
 
 /// Makes unknown the missing ICMP packets that may have arrived so, or that the two stages hashed at different levels.
-void excuse_translated_errors(const Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets);
+void excuse_translated_errors(const Window& window, const std::function<PacketBalance&()>& balance,
+                              std::span<Packet> packets);
 
 }  // namespace sojourn::match

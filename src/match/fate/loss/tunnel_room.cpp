@@ -47,11 +47,12 @@ class TunnelRoom {
 };
 
 /// Of the tunnels between the two sites' own addresses that only the far stage sees. It errs on the high side.
-Series frames_of_own_tunnels(const Window& window, bool may_have_strangers, const std::function<Ledger&()>& forth) {
+Series frames_of_own_tunnels(const Window& window, bool may_have_strangers,
+                             const std::function<PacketBalance&()>& forth) {
   constexpr int64_t most_rounding = 4;
   Series frames(window.slots);
   if (may_have_strangers) {
-    for (const Loose& one : between(forth().strangers(), window.begin(), window.end() - 1)) {
+    for (const Unmatched& one : between(forth().strangers(), window.begin(), window.end() - 1)) {
       if (one.account->is_tunnel && !one.is_traced && one.account->trail.matched.empty())
         frames.add(slot_holding(one.at), std::max<int64_t>(std::llround(forth().weight_of(one)), 1));
     }
@@ -67,10 +68,10 @@ Series frames_of_own_tunnels(const Window& window, bool may_have_strangers, cons
 }
 
 /// Whether that time lies in a long run of missing packets with no match among them.
-bool is_in_an_outage(const Ledger& ledger, Time sent) {
-  const std::vector<Time>& matches = ledger.all_matches();
+bool is_in_an_outage(const PacketBalance& balance, Time sent) {
+  const std::vector<Time>& matches = balance.all_matches();
   const auto next = std::ranges::upper_bound(matches, sent);
-  return between(ledger.unarrived(), next == matches.begin() ? INT64_MIN : next[-1],
+  return between(balance.unarrived(), next == matches.begin() ? INT64_MIN : next[-1],
                  next == matches.end() ? INT64_MAX : *next)
              .size() >= long_run;
 }
@@ -109,18 +110,18 @@ std::pair<int64_t, int64_t> range_of_rates(const Series& frames, SlotRange slots
 class OutageBesideTunnels {
  public:
   /// `deep` reads far back, and `tunnels` are the window's.
-  OutageBesideTunnels(Window& window, Time lead, const Ledger& ledger, std::unique_ptr<Ledger> deep, NodeSet probes,
-                      Tunnels tunnels)
-      : ledger_(ledger), deep_(std::move(deep)), conversations_(*deep_, by_conversation) {
+  OutageBesideTunnels(Window& window, Time lead, const PacketBalance& balance, std::unique_ptr<PacketBalance> deep,
+                      NodeSet probes, Tunnels tunnels)
+      : balance_(balance), deep_(std::move(deep)), conversations_(*deep_, by_conversation) {
     Tunnels past = tunnels_reaching(window, probes, deep_->slots());
     frames_ = sum_of(past, deep_->slots());
-    leave_out_other_users(window, ledger, tunnels);
+    leave_out_other_users(window, balance, tunnels);
     std::erase_if(tunnels, [](const auto& entry) { return !entry.second.is_new; });
     std::erase_if(past, [&](const auto& entry) { return !tunnels.contains(entry.first); });
     new_frames_ = sum_of(past, deep_->slots());
     busiest_new_ = range_of_rates(new_frames_, window.slots).second;
     new_room_.emplace(window, lead, new_frames_);
-    for (const Loose& one : deep_->unarrived()) {
+    for (const Unmatched& one : deep_->unarrived()) {
       if (!is_in_an_outage(*deep_, one.at)) missed_while_others_crossed_.insert(one.account);
     }
   }
@@ -157,7 +158,7 @@ class OutageBesideTunnels {
   /// Whether the tunnels could not have taken half of what the lane lacks around that slot. Those that were as busy
   /// before it stopped have room only as far as their traffic has risen or fallen since.
   [[nodiscard]] bool are_too_thin(Slot slot) const {
-    const double half_rate = lacked(ledger_, time_of(slot) - one_second, time_of(slot) + one_second) / 4;
+    const double half_rate = lacked(balance_, time_of(slot) - one_second, time_of(slot) + one_second) / 4;
     if (static_cast<double>(frames_.sum({slot - slots_per_second, slot + slots_per_second})) / 2 < half_rate)
       return true;
     const std::vector<Time>& matches = deep_->all_matches();
@@ -165,12 +166,12 @@ class OutageBesideTunnels {
     if (next == matches.begin()) return false;
     const Slot before = slot_holding(next[-1] - one_second) - 1;
     if (time_of(before) < matches.front()) return false;
-    const auto [quietest, busiest] = range_of_rates(frames_, {before, ledger_.slots().end});
+    const auto [quietest, busiest] = range_of_rates(frames_, {before, balance_.slots().end});
     return static_cast<double>(busiest - quietest) < half_rate;
   }
 
-  const Ledger& ledger_;
-  std::unique_ptr<Ledger> deep_;
+  const PacketBalance& balance_;
+  std::unique_ptr<PacketBalance> deep_;
   Trails conversations_;
   Series frames_;
   Series new_frames_;  // Of the tunnels that have lately appeared or doubled, and are not shown to be somebody else's.
@@ -183,15 +184,15 @@ class OutageBesideTunnels {
 /// The room in the unlisted tunnels that reach some far probes.
 class UnlistedRoom {
  public:
-  UnlistedRoom(Window& window, Time lead, const Ledger& ledger, NodeSet probes)
-      : window_(window), lead_(lead), ledger_(ledger), probes_(probes) {}
+  UnlistedRoom(Window& window, Time lead, const PacketBalance& balance, NodeSet probes)
+      : window_(window), lead_(lead), balance_(balance), probes_(probes) {}
 
   [[nodiscard]] bool takes(const Packet& packet) {
     if (!room_.has_frame_for(packet)) return false;
-    if (!is_in_an_outage(ledger_, packet.sent->at())) return room_.takes(packet);
+    if (!is_in_an_outage(balance_, packet.sent->at())) return room_.takes(packet);
     if (!std::exchange(has_looked_back_, true)) {
-      if (std::unique_ptr<Ledger> deep = ledger_.far_back(false))
-        outage_.emplace(window_, lead_, ledger_, std::move(deep), probes_, tunnels_);
+      if (std::unique_ptr<PacketBalance> deep = balance_.far_back(false))
+        outage_.emplace(window_, lead_, balance_, std::move(deep), probes_, tunnels_);
     }
     if (!outage_) return false;  // The verdict is tried again.
     return outage_->may_be_in_any(packet) ? room_.takes(packet) : outage_->new_one_takes(packet);
@@ -200,7 +201,7 @@ class UnlistedRoom {
  private:
   Window& window_;
   Time lead_;
-  const Ledger& ledger_;
+  const PacketBalance& balance_;
   NodeSet probes_;
   Tunnels tunnels_ = tunnels_reaching(window_, probes_, window_.slots);
   TunnelRoom room_{window_, lead_, sum_of(tunnels_, window_.slots)};
@@ -248,13 +249,13 @@ size_t most_sampled(double packets, uint32_t one_in) {
 }
 
 void excuse_what_tunnels_could_hold(Window& window, Time lead, bool may_have_strangers,
-                                    const std::function<Ledger&()>& forth, std::span<Packet> packets) {
+                                    const std::function<PacketBalance&()>& forth, std::span<Packet> packets) {
   if (const Series frames = frames_of_own_tunnels(window, may_have_strangers, forth); frames.peak() > 0) {
     TunnelRoom room(window, lead, frames);
     TunnelShortfall shortfall(window, forth(), frames);
     for (Packet& packet : packets) {
       if (may_be_disguised(window, packet) && !shortfall.includes(packet) && room.takes(packet))
-        packet.give_up(Reason::inconclusive, window.route.stages[window.to]);
+        packet.mark_unknown(Reason::inconclusive, window.route.stages[window.to]);
     }
   }
   if (tunnels_at(window, *window.route.track, window.to, window.slots).empty()) return;
@@ -265,7 +266,7 @@ void excuse_what_tunnels_could_hold(Window& window, Time lead, bool may_have_str
     if (probes == 0) continue;
     auto room = std::ranges::find(rooms, probes, &decltype(rooms)::value_type::first);
     if (room == rooms.end()) room = rooms.emplace(room, probes, UnlistedRoom(window, lead, forth(), probes));
-    if (room->second.takes(packet)) packet.give_up(Reason::unlisted_tunnel, window.route.stages[window.to]);
+    if (room->second.takes(packet)) packet.mark_unknown(Reason::unlisted_tunnel, window.route.stages[window.to]);
   }
 }
 

@@ -3,7 +3,7 @@
 // brought frames in their wait, unless the network file rules the tunnel out (journal/unlisted-tunnels.md).
 #pragma once
 
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 #include "match/fate/packet.h"
 
 namespace sojourn::match {
@@ -30,6 +30,6 @@ class UnlistedTunnels {
 /// For tunnels between the two sites' own addresses, and then for unlisted ones. A packet may arrive up to `lead`
 /// before it left.
 void excuse_what_tunnels_could_hold(Window& window, Time lead, bool may_have_strangers,
-                                    const std::function<Ledger&()>& forth, std::span<Packet> packets);
+                                    const std::function<PacketBalance&()>& forth, std::span<Packet> packets);
 
 }  // namespace sojourn::match

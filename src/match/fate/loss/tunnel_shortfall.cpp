@@ -48,22 +48,22 @@ double copies_counted_near(const Window& window) {
 
 }  // namespace
 
-TunnelShortfall::TunnelShortfall(const Window& window, Ledger& ledger, const Series& frames)
-    : window_(window), ledger_(ledger), frames_(frames) {
+TunnelShortfall::TunnelShortfall(const Window& window, PacketBalance& balance, const Series& frames)
+    : window_(window), balance_(balance), frames_(frames) {
   std::optional<Series> left = packets_counted_at(window, window.from);
   std::optional<Series> came = packets_counted_at(window, window.to);
-  if (!left || !came || ledger.matched() == 0 || !window.blindness(window.to, window.slots).empty()) return;
+  if (!left || !came || balance.matched() == 0 || !window.blindness(window.to, window.slots).empty()) return;
   left_ = std::move(*left);
   came_ = std::move(*came);
   // What arrives under other addresses may be missing from the count.
-  if (ledger.shows_rewriting() || !is_at_work_throughout()) return;
+  if (balance.shows_rewriting() || !is_at_work_throughout()) return;
   const Time first = time_of(window.slots.begin + 1);
-  const Time last = time_of(slot_holding(std::min(ledger.missing_until(), window.end() - ledger.median_delay())));
+  const Time last = time_of(slot_holding(std::min(balance.missing_until(), window.end() - balance.median_delay())));
   double of_crossing_flows = 0;
-  for (const Loose& one : ledger.unarrived()) {
+  for (const Unmatched& one : balance.unarrived()) {
     if (one.account->trail.matched.empty()) continue;
     missing_[one.account].push_back(one.at);
-    if (one.at >= first && one.at < last) of_crossing_flows += ledger.weight_of(one);
+    if (one.at >= first && one.at < last) of_crossing_flows += balance.weight_of(one);
   }
   const double lost = least_lost(first, last);
   has_room_ = last >= time_of(window.own_slots.end) && lost >= std::max(of_crossing_flows, 1.0) &&
@@ -73,8 +73,8 @@ TunnelShortfall::TunnelShortfall(const Window& window, Ledger& ledger, const Ser
 double TunnelShortfall::least_lost(Time first, Time last) const {
   constexpr double deviations = 3;
   const Slot begin = window_.slots.begin;
-  const CountSoFar before(came_, begin, first + ledger_.median_delay());
-  const CountSoFar after(came_, begin, last + ledger_.median_delay());
+  const CountSoFar before(came_, begin, first + balance_.median_delay());
+  const CountSoFar after(came_, begin, last + balance_.median_delay());
   return static_cast<double>(left_.sum({slot_holding(first), slot_holding(last)})) -
          (after.likeliest - before.likeliest) - deviations * std::sqrt(before.variance + after.variance);
 }
@@ -87,7 +87,7 @@ bool TunnelShortfall::is_at_work_throughout() const {
 }
 
 bool TunnelShortfall::nothing_came_for(Time sent) const {
-  const Time due = sent + ledger_.median_delay();
+  const Time due = sent + balance_.median_delay();
   const SlotRange slots{slot_holding(due), slot_holding(due + longest_detour) + 1};
   return slots.end <= window_.slots.end && came_.sum(slots) == 0;
 }
@@ -95,7 +95,7 @@ bool TunnelShortfall::nothing_came_for(Time sent) const {
 bool TunnelShortfall::includes(const Packet& packet) {
   if (!has_room_ || packet.stands_in) return false;
   const Time sent = packet.sent->at();
-  const Account& flow = ledger_.account_of(packet.group->flow);
+  const Account& flow = balance_.account_of(packet.group->flow);
   const auto [before, after] = flow.trail.matches_around(sent);
   if (nothing_came_for(sent)) return before || after;
   // In a longer gap, the flow may have been in the tunnel for a while.

@@ -8,7 +8,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 #include "match/fate/loss/volumes.h"
 #include "match/fate/packet.h"
 
@@ -17,7 +17,7 @@ namespace sojourn::match {
 class TunnelShortfall {
  public:
   /// `frames` are the tunnels' at the far stage.
-  TunnelShortfall(const Window& window, Ledger& ledger, const Series& frames);
+  TunnelShortfall(const Window& window, PacketBalance& balance, const Series& frames);
 
   /// Whether the count has room for this missing packet's loss, and its flow crossed beside the tunnel. Its flow's
   /// samples just before and after it must have crossed, unless nothing came even by a slower tunnel.
@@ -31,7 +31,7 @@ class TunnelShortfall {
   [[nodiscard]] bool nothing_came_for(Time sent) const;
 
   const Window& window_;
-  Ledger& ledger_;
+  PacketBalance& balance_;
   const Series& frames_;
   Series left_;
   Series came_;

@@ -108,9 +108,9 @@ uint8_t shed_bits_of_unknown_names(const Window& window, SlotRange due) {
   return most_of(unknown);
 }
 
-bool nothing_came_when_due(const Window& window, const Ledger& ledger, const Packet& packet) {
+bool nothing_came_when_due(const Window& window, const PacketBalance& balance, const Packet& packet) {
   const Time sent = packet.sent->at();
-  const Time longest = std::min(std::max(2 * ledger.delays().most, usual_longest_delay), window.loss_wait);
+  const Time longest = std::min(std::max(2 * balance.delays().most, usual_longest_delay), window.loss_wait);
   const SlotRange due{std::max(slot_holding(sent - window.slack) - 1, window.slots.begin),
                       slot_holding(sent + longest + window.slack) + 1};
   if (packet.stands_in || due.end > window.slots.end) return false;

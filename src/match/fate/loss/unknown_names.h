@@ -1,8 +1,8 @@
 // A probe lists a thinned flow under the name that it sees. Only a pair shows which flow that was before a NAT, and the
-// probe may have kept too few of its packets to make one (journal/bugs/rates-8.md).
+// probe may have kept too few of its packets to make one (journal/bugs/fixed/rates-8.md).
 #pragma once
 
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 
 namespace sojourn::match {
 
@@ -12,6 +12,6 @@ namespace sojourn::match {
 
 /// Whether the far probes counted no packet of the path, kept or not, while this one could have come. It then passed
 /// under no other name on the lane.
-[[nodiscard]] bool nothing_came_when_due(const Window& window, const Ledger& ledger, const Packet& packet);
+[[nodiscard]] bool nothing_came_when_due(const Window& window, const PacketBalance& balance, const Packet& packet);
 
 }  // namespace sojourn::match

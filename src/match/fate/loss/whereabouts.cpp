@@ -3,7 +3,7 @@
 #include <cmath>
 
 #include "match/fate/loss/far_names.h"
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 
 namespace sojourn::match {
 namespace {

@@ -75,21 +75,21 @@ Leaks shown_by_strangers(Window& window, const Stretch& stretch, Time memory, si
   const Time usual_memory = std::exchange(window.memory, memory);
   // Where a clock lies, every packet seems to arrive before it left.
   const ClockAgreement agreement = agreement_of(window);
-  const Ledger ledger(window, stretch, std::max(stretch.slack, -agreement.delays.least));
+  const PacketBalance balance(window, stretch, std::max(stretch.slack, -agreement.delays.least));
   window.memory = usual_memory;
-  const std::vector<Blindness> misses = misses_in(window, stretch, ledger, 0);
+  const std::vector<Blindness> misses = misses_in(window, stretch, balance, 0);
   Leaks leaks = leaks_of(misses);
   // Strays from a known host are too sparse to hide a twin at just the time when another was lost.
   if (leaks.likely && leaks.likely->reason == Reason::inconclusive &&
       std::ssize(misses) * sparsest_leak * (window.end() - window.begin()) <
-          static_cast<Time>(ledger.matched()) * (misses.back().end - misses.front().end))
+          static_cast<Time>(balance.matched()) * (misses.back().end - misses.front().end))
     leaks.likely.reset();
-  const Time spread = std::min(ledger.delays().most - ledger.delays().least, usual_longest_delay) + copy_spacing;
+  const Time spread = std::min(balance.delays().most - balance.delays().least, usual_longest_delay) + copy_spacing;
   signs = 0;
-  for (const Loose& stranger : ledger.strangers()) {
-    const Time left = stranger.at - ledger.delays().least;
+  for (const Unmatched& stranger : balance.strangers()) {
+    const Time left = stranger.at - balance.delays().least;
     const Trail& flow = stranger.account->trail;
-    if (flow.nodes == 0 || stranger.is_elsewhere || ledger.was_blind(left - spread, left + copy_spacing)) continue;
+    if (flow.nodes == 0 || stranger.is_elsewhere || balance.was_blind(left - spread, left + copy_spacing)) continue;
     const Blindness miss{left - spread, left, Reason::inconclusive, flow.nodes};
     ++signs;
     include(leaks.possible, miss);
@@ -97,7 +97,8 @@ Leaks shown_by_strangers(Window& window, const Stretch& stretch, Time memory, si
     if (stranger.hidden_by != nullptr) include(leaks.likely, miss);
   }
   // Beside as much real loss, a leak passes for a gateway that edits some packets. It hides twins all the same.
-  if (misses.empty() && signs >= long_run && signs * sparsest_leak >= ledger.matched() && 2 * signs < ledger.matched())
+  if (misses.empty() && signs >= long_run && signs * sparsest_leak >= balance.matched() &&
+      2 * signs < balance.matched())
     leaks.likely = leaks.possible;
   // There, a stranger may also have left after the window.
   for (std::optional<Blindness>* leak : {&leaks.likely, &leaks.possible}) {
@@ -211,7 +212,7 @@ bool surplus_may_be_twins(const Window& window, Stage from, const Habits& near, 
 Leaks leaks_between(Window& window, Stage from, Stage to) {
   // What a probe has yet to report would all seem missed, and the verdict cannot settle anyway.
   if (window.lacking() != 0) return {};
-  // Under other keys every packet is a stranger. A ledger knows that only of the segment's own stages.
+  // Under other keys every packet is a stranger. A balance knows that only of the segment's own stages.
   const auto& stages = window.route.stages;
   const bool run_alike = window.run_alike(stages[from] | stages[to], window.slots);
   const std::optional<Blindness> unchecked = run_alike ? std::nullopt : while_settings_differ(window, from, to);

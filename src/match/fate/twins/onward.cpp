@@ -206,7 +206,7 @@ void OnwardCopies::set_aside(const Window& window, const Group& group, NodeSet e
   for (const Sighting& sent : group.within(window.from, window.own_slots)) {
     if (!exits.contains(sent.node)) continue;
     Packet& copy = set_aside_[{group.key, +sent.node}] = {.sent = &sent, .group = &group, .is_repeat = true};
-    copy.give_up(Reason::way_unknown, window.route.arrivals());
+    copy.mark_unknown(Reason::way_unknown, window.route.arrivals());
   }
 }
 
@@ -471,7 +471,7 @@ void OnwardCopies::discount_lone_ones(const Shedding& shedding, std::vector<Pack
   std::erase_if(packets, [&](const Packet& packet) { return lone_.contains(packet.sent); });
   for (Packet& packet : packets) {
     if (packet.fate == Fate::missing && maybe_others_.contains({+packet.sent->node, packet.sent->at()}))
-      packet.give_up(Reason::inconclusive, arrivals_);
+      packet.mark_unknown(Reason::inconclusive, arrivals_);
     const bool is_fanned_out = fanned_out_.contains({+packet.sent->node, packet.sent->at()});
     if (is_fanned_out) packet.duplicates = 0;
     if (packet.fate == Fate::delivered &&
@@ -482,12 +482,12 @@ void OnwardCopies::discount_lone_ones(const Shedding& shedding, std::vector<Pack
       packet = {.sent = packet.sent, .group = packet.group, .count = packet.count, .fate = Fate::pending};
     } else if (unsure != unsure_.end() && packet.fate != Fate::pending) {
       packet = {.sent = packet.sent, .group = packet.group, .count = packet.count, .is_repeat = true};
-      packet.give_up(unsure->second.reason, unsure->second.nodes);
+      packet.mark_unknown(unsure->second.reason, unsure->second.nodes);
     }
     const auto anothers = for_ways_out_.find({+packet.sent->node, packet.sent->at()});
     if (anothers != for_ways_out_.end() && packet.fate == Fate::delivered) {
       packet = {.sent = packet.sent, .group = packet.group, .count = packet.count, .is_repeat = true};
-      packet.give_up(anothers->second.reason, anothers->second.nodes);
+      packet.mark_unknown(anothers->second.reason, anothers->second.nodes);
       if ((packet.blamed & late_) != 0) packet.fate = Fate::pending;
     }
     // Another rule may have taken its arrival away already.

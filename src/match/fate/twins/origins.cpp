@@ -1,6 +1,6 @@
 #include "match/fate/twins/origins.h"
 
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 #include "match/fate/strangers.h"
 
 namespace sojourn::match {

@@ -1,6 +1,6 @@
 #include "match/fate/twins/wildcards.h"
 
-#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/packet_balance.h"
 #include "match/fate/twins/survey.h"
 
 namespace sojourn::match {
@@ -265,8 +265,8 @@ bool Wildcards::is_seen_more_often(const Group& group, size_t senders, Stage end
 bool Wildcards::has_strangers() {
   if (!has_strangers_) {
     const Stretch stretch = forward_stretch(window_, from_, to_);
-    has_strangers_ = Ledger::may_have_strangers(window_, stretch, window_.witness_slots(), window_.slack) &&
-                     !Ledger(window_, stretch, window_.slack).strangers().empty();
+    has_strangers_ = PacketBalance::may_have_strangers(window_, stretch, window_.witness_slots(), window_.slack) &&
+                     !PacketBalance(window_, stretch, window_.slack).strangers().empty();
   }
   return *has_strangers_;
 }

@@ -1,1 +1,0 @@
-../delays/net.py

@@ -1,1 +1,0 @@
-../../system/harness.py

@@ -1,1 +1,0 @@
-../../system/random_ways.py

@@ -1,1 +1,0 @@
-../chaos/tap.c
