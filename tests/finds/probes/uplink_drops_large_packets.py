@@ -30,9 +30,11 @@ def play(case):
         healthy += fetch(case.ip[PROBE], "/healthz", port=9000)[0] == 200
         time.sleep(1)
     lag = time.time() - status["oldest_unfinished"]
-    return lag < 10 or problems == looks or not ok and not healthy, (
+    warnings = next(probe for probe in status["probes"] if probe["name"] == PROBE)["warnings"]
+    is_routed_round = lag < 10 and any("MTU" in warning for warning in warnings)
+    return is_routed_round or problems == looks or not ok and not healthy, (
         f"its path is {lag:.0f} s late; in {looks} looks the probe was `ok` {ok} times, its /healthz gave 200 "
-        f"{healthy} times, and the status had a problem {problems} times"
+        f"{healthy} times, and the status had a problem {problems} times; {warnings}"
     )
 
 
