@@ -31,6 +31,8 @@ Single bugs have [their own index](bugs/index.md).
 - [Undrawn packets](undrawn-packets.md)
 - [What probes gained in memory and CPU after 0.6.0](probe-growth.md)
 - [Capture, clocks, packaging and IPFIX against what is documented](outside-facts-capture.md)
+- [Specimens](specimens.md)
+- [Showing that a tap merges segments, when no frame says so](stream-tallies.md)
 
 ## From probe to collector
 
@@ -73,6 +75,7 @@ Single bugs have [their own index](bugs/index.md).
 - [A tap vouches only while something could have shown it failing](vouching.md)
 - [Telling every lane that a tap lacks packets](notices.md)
 - [A blink, or one direction that stops](one-direction-stops.md)
+- [Loss beside the lane's own tunnel](loss-beside-a-tunnel.md)
 
 ## Identical packets
 
@@ -100,6 +103,8 @@ Single bugs have [their own index](bugs/index.md).
 - [Multicast: one report, many receivers](multicast.md)
 - [Copies at hubs](copies-at-hubs.md)
 - [Changing the hash of ICMP errors without blinding an upgrade](hashing-errors-by-level.md)
+- [What the captures of a group's way still decide](unseen-hubs-and-silent-moves.md)
+- [Wrong counts on the steps of a path with hubs](wrong-counts-at-hubs.md)
 
 ## Clocks
 
@@ -132,6 +137,10 @@ Single bugs have [their own index](bugs/index.md).
 - [Keeping 10 s between far collectors, and after a power loss](links-between-collectors.md)
 - [Outside facts: etcd, files, TLS and Asio](outside-facts-storage.md)
 - [Which known ways to lose data or time have no fix](what-stays-lost.md)
+- [Settled rows wait for etcd as sheets in a file](rows-that-wait-for-etcd.md)
+- [Parts that are sick and not dead](sick-parts.md)
+- [A second failure](a-second-failure.md)
+- [Room for input](room-for-input.md)
 
 ## The cluster: load and cost
 
@@ -184,6 +193,7 @@ Single bugs have [their own index](bugs/index.md).
 - [Large files, careless readers and unwelcome probes](guards.md)
 - [One place decides whether a figure covers its period](figures-and-coverage.md)
 - [The collector says what a figure covers](coverage.md)
+- [Final figures that stay](final-figures-that-stay.md)
 
 ## Testing
 
@@ -199,3 +209,5 @@ Single bugs have [their own index](bugs/index.md).
 - [Using it from the interface alone](using-it-blind.md)
 - [Where the documents promised less than the brief, or disagreed](documents.md)
 - [The build and CI: compile neighbours together, and overlap what waits](build-time.md)
+- [The wrong mixes of a fresh sweep](wrong-mixes-of-a-fresh-sweep.md)
+- [Plain names, and finds by subject](plain-names.md)

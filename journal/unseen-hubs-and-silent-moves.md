@@ -42,7 +42,7 @@ It had placed 50% of drops, against 71% before. The probes are off for the first
 
 | Cause | Decided by the captures? |
 |---|---|
-| `never_joined`, on a shared or unnamed circuit | No. A receiver that never joined gives the same captures ([B23](bugs/B23.md)), until its router repeats its join. |
+| `never_joined`, on a shared or unnamed circuit | No. A receiver that never joined gives the same captures (B23), until its router repeats its join. |
 | `never_joined`, though a hub sent the packet into a circuit to that receiver alone | Yes. `wan` knew that rule only for the source's circuits, and now reads the hub's records for it. |
 | `way_unknown`, where a restarted hub shares the carrier | No. The hub has no sign of where it sent the group. |
 

@@ -10,21 +10,15 @@ The tests are in `tests/known`. [The wrong answers that are left](../wrong-answe
 |---|---|---|
 | [B1 to B158](known-since.md) | The faults and limits that were known at 0.7.0 | As each says |
 | [B102](B102.md) | Time and memory when sites return | `test_k75_to_k82_…`, only with `REHEARSE=1` |
-| [B22](B22.md), [B135](fixed/B135.md) | False loss beside a device that edits packets, where the taps' counts do not compare | `test_uncounted_edits.py` |
-| [B27](K34.md), [capture-3](fixed/capture-3.md) | False loss from merged segments, or from a fibre that goes dark in a stall | `test_dark_and_merged_frames.py` |
-| [B38](B38.md) | Packets that only a hub sees are in no row | `test_open_ways.py` |
-| [B65](fixed/B65.md) | A final incident can change on thin, lossy paths | `test_incident_grouping.py` |
-| [B16](fixed/B16.md), [B19](B19.md) | False loss from a leak, while nothing that is present can show it | `test_unchecked_leaks.py`, `b16-*.toml` |
-| [Mixes with hubs](../wrong-answers-left.md#still-wrong) | Some fresh ones have false loss or wrong counts | `moved-host-*.toml`, `hub-*.toml` |
-| [possible-ways](../possible-ways.md#what-is-left) | A hub's tap leaks unawares in a thin group, and a delay is wrong | `group-too-thin-*.toml` |
-| [thin-services](thin-services.md) | Plain loss among thin UDP services is unknown | `test_thin_services.py` |
+| [B22](B22.md) | False loss beside a device that edits rare packets. A fix was built, and does not fit the 1%. | `test_uncounted_edits.py` |
+| [B27](K34.md) | False loss from merged segments, behind a firewall that renumbers | `test_merged_behind_firewalls.py` |
+| [Mixes with hubs or tunnels](../wrong-answers-left.md#still-wrong) | Some fresh ones have an untrue reason, and a few a wrong figure | `mixes` |
 | [thinned-outage](thinned-outage.md) | Hidden loss behind a NAT, under `auto` | None. Its mix now passes, which was not traced. |
 | [busy-nat-lane](busy-nat-lane.md) | A busy lane behind a NAT takes over twice 0.7.0's CPU | None |
-| [carter-11](carter-11.md) | A final line gained its `other_carriers` later. Three causes are mended, and the run has not been repeated. | `test_records.py`, only with `REHEARSE=1` |
 | [calm-lateness](fixed/calm-lateness.md) | After seconds with no CPU, results are late for a while | None |
 | [auto-untrue-reason-behind-a-nat](auto-untrue-reason-behind-a-nat.md) | `ingress` is `inconclusive` with no cause | `mixes` |
 | [hidden-copies](hidden-copies.md) | Copies through a hub hide some loss | `test_hidden_copies.py` |
-| [public-6](fixed/public-6.md), [gleaner-1](gleaner-1.md), [mason-2](fixed/mason-2.md), [chandler-8](chandler-8.md) | What is left of them | `test_nat.py` |
+| [gleaner-1](gleaner-1.md), [mason-2](fixed/mason-2.md), [chandler-8](chandler-8.md) | What is left of them | `test_nat.py` |
 | [outlets-8](fixed/outlets-8.md), [sifter-12](fixed/sifter-12.md), [thatcher-15](fixed/thatcher-15.md) | What is left of them | `test_open_ways.py` |
 | [auto-untrue-reason-at-a-hub](fixed/auto-untrue-reason-at-a-hub.md) | A leg's packet is `inconclusive` with no cause | `auto-*.toml` |
 | [long-jobs](long-jobs.md) | An overload is felt for a minute after its end | `test_surges.py` |

@@ -19,18 +19,18 @@
 | B13 | Fixed | `fresh-false-loss-*` in `tests/system/mended_mixes`. Fresh mixes still have [other wrong rows](../wrong-answers-left.md). |
 | B14 | Fixed | `tests/system/test_unlisted_tunnels.py`, and those mixes. A site that [declares its tunnels](../unlisted-tunnels.md) keeps the older rules. |
 | B15 | Fixed | Mix 214003472, in `tests/system/mended_mixes/guessed` |
-| [B16](fixed/B16.md) | Fixed in part | `a-leak-that-*` in `tests/system/mended_mixes`. Left: `test_b16_*` in `test_unchecked_leaks.py`, and the mix `b16-*`. |
+| [B16](fixed/B16.md) | Fixed | `tests/system/test_unchecked_leaks.py` |
 | B17 | Fixed | `tests/system/test_unlisted_tunnels.py`, and those mixes. A site that [declares its tunnels](../unlisted-tunnels.md) keeps the older rules. |
 | [B18](B18.md) | Fixed | `test_a_mirrors_copy_puts_no_loss_on_the_leg_after_a_hub` |
-| [B19](B19.md) | Fixed in part | `tests/system/test_leaky_taps.py`. Left: `test_b19_*` in `test_unchecked_leaks.py`. |
+| [B19](B19.md) | Fixed, with two limits | `tests/system/test_unchecked_leaks.py` |
 | B20 | Fixed | `test_a_short_loss_wait_misses_no_leak_that_analyze_allows_for`. Its first half has no fix. |
 | B21 | No fix | SecondTruth.ALastTapThatMissesOnlyArrivals\*; no capture shows anything |
-| [B22](B22.md) | Fixed in part | `tests/system/test_rare_edits.py`. Left: `test_b22_*` in `test_uncounted_edits.py`. |
+| [B22](B22.md) | A limit | The whole fix [does not fit the 1%](../specimens.md). `test_b22_*` in `test_uncounted_edits.py`. |
 | B23 | Fixed | `tests/system/test_owed_copies.py`. A leave that no tap saw has no fix. |
 | [B24](B24.md) | Fixed | `SeveralInterfaces.ABlinkOfOneBlindsTheTapUnlessChanceExplainsIt`. A lone one-way tap has no fix. |
 | [B25](B25.md) | Fixed | `test_polls_of_any_port_*` in `tests/system/test_devices_between.py`. Its other cases have no fix. |
 | [B26](fixed/B26.md) | Fixed | `tests/system/test_misplaced_handoffs.py` |
-| B27 | Open | `test_b27_*` in `test_dark_and_merged_frames.py`. The captures differ, and [K34](K34.md) says what a fix needs. |
+| B27 | Fixed in part | `tests/system/test_merged_streams.py`. Left: `test_merged_behind_firewalls.py`. |
 | B28 | No fix | Stream.SoDoAnIdleTapsStallAndALostPacket; same input |
 | B29 | No fix | The tests that the list names; not examined again |
 | [B30](B30.md) | No fix | test\_tap\_limits.py::test\_b30\_\*; same bytes as a slow WAN |
@@ -41,7 +41,7 @@
 | [B35](B35.md) | Fixed | `group-*` and `hub-seems-to-feed-*` in `tests/system/mended_mixes/decided`, and `tests/system/test_hub_blame.py` |
 | B36 | Fixed | A range now, by [the gates](../unicast-gates.md): `Legs.ALoneSightingBetweenBlindTaps*`. `routes` seeds 252 and 294 were not run again. |
 | [B37](fixed/B37.md) | Fixed | test\_a\_hub\_whose\_clock\_is\_off\_has\_the\_steps\_of\_an\_idle\_paths\_first\_packets |
-| [B38](B38.md) | Open | `test_b38_*` in `test_open_ways.py` |
+| [B38](B38.md) | Fixed in part | `tests/system/test_unseen_departures.py`. Left, with no test: a live path's first seconds. |
 | [B39](B39.md) | Fixed | (exit on another carrier): test\_a\_hub\_whose\_way\_out\_is\_untapped\_\*; the rest no fix: test\_group\_truths.py, B148 |
 | [B40](fixed/B40.md) | Fixed | `test_a_thinned_way_*` in `tests/system/test_hub_blame.py` |
 | [B41](fixed/B41.md) | Fixed | `detour-*` in `tests/system/mended_mixes` |
@@ -52,23 +52,23 @@
 | B46 | No fix | SecondTruth.PacketsThatAFirstTapMisses\*; nothing saw them |
 | [B47](fixed/B47.md) | Fixed | `Leaks.WhileSettingsDifferAMissedTwinDeliversNoLostPacket` |
 | B48 | Fixed | `tests/system/test_undrawn.py`. The flow is still not sampled, but is counted. |
-| [B49](B49.md) | Fixed in part | `Excursions.AStepAndBackThatOnePacketProvesWidensTheBounds`. Left, with no test: [two fresh seeds](../largest-movement.md#left). |
+| [B49](B49.md) | Fixed, or two truths | `Excursions.*` and `SecondTruths.*` |
 | B50 | No fix | The tests that the list names; not examined again |
 | B51 | No fix | Its second half is [fixed](../disputed-sources.md) |
 | B52 | No fix | The tests that the list names; not examined again |
 | B53 | No fix | The tests that the list names; not examined again |
-| B54 | Open | No test expects better. A stream with no source could state no bound on its second. |
+| B54 | Fixed in part | `TwoTimes.*` and `NoSource.*`. A lag of over 2 s is a limit. |
 | B55 | No fix | The tests that the list names; not examined again |
 | B56 | No fix | The tests that the list names; not examined again |
-| B57 | Open | Mixes `tunnel-untrue-reason-*` and `outage-untrue-reason-*`. Five more now give the true `unlisted_tunnel`. |
+| B57 | Fixed in part | Left: mix `outage-untrue-reason-750344`, and hidden loss in `tunnel-hides-loss-*`. |
 | B58 | No fix | test\_a\_chance\_gap\_and\_a\_tap\_that\_blinks\_\*; same captures |
-| [B59](fixed/B59.md) | Fixed in part | `tests/system/test_sixteen_sites.py`. Left: `test_many_sites.py`, at another seed and for a new cause. |
+| [B59](fixed/B59.md) | Fixed | `tests/system/test_sixteen_sites.py` |
 | [B60](B60.md) | Open | `routes` seed 550000244 in test\_seeds.py |
-| [B61](B61.md) | Open | no test can show it; no stream\_skipped in's rehearsals either. |
+| [B61](B61.md) | No longer shows | `ClusterReaders.AStream*`. The one run's cause is not proved. |
 | B62 | Fixed |  |
 | [B63](B63.md) | No fix | tests/system/test\_silent\_circuits.py; an untried dead circuit gives a sound one's captures |
 | [B64](fixed/B64.md) | Fixed | By naming the paths that cannot be judged: `tests/system/test_unjudged_paths.py` |
-| [B65](fixed/B65.md) | Fixed in part | `tests/system/test_lasting_incidents.py`. Left: `test_b65_*` in `test_incident_grouping.py`. |
+| [B65](fixed/B65.md) | Fixed | `tests/system/test_lasting_incidents.py`, `IncidentErrors.*` |
 | [B66](B66.md) | Open | test\_b66\_\* (2 cases); each needs more in stored rows; inconclusive, never met |
 | [B67](fixed/B67.md) | Fixed | Routes.ReportOnAPeriodWhoseNetworkFileIsKeptOnlyAsADifference; up to about 1,000 files; old sums no fix |
 | [B68](B68.md) | No fix | tests/system/test\_lost\_counters.py; two scrapers ask alike, and one would count twice |
@@ -138,8 +138,8 @@
 | B132 | Open | A gap in the checks: there were no separate machines or real NICs. A rolling upgrade from the real 0.7.0 has been run: `tests/rig/upgrade.py`. |
 | [B133](fixed/B133.md) | Fixed | UnpooledMinutes.ArePooledBeforeTheyGiveWayToTheCap; a nearly full disk still gives way |
 | B134 | No fix | [What stays lost](../what-stays-lost.md), or its own entry |
-| [B135](fixed/B135.md) | Fixed in part | `tests/system/test_redrawn.py`. Left: `test_b135_*` in `test_uncounted_edits.py`. |
-| [B136](fixed/B136.md) | Fixed | `tests/system/test_redrawn.py`. It shares what is left of B135. |
+| [B135](fixed/B135.md) | Fixed where specimens fit | `tests/system/test_thin_flows.py` |
+| [B136](fixed/B136.md) | Fixed where specimens fit | `tests/system/test_thin_flows.py` |
 | [B137](fixed/B137.md) | Fixed | `test_a_thin_relayed_flow_*` in `tests/system/test_devices_between.py` |
 | [B138](fixed/B138.md) | Fixed | A range now: `Legs.TwoTruthsAPacketThatTheHubDropsJustBeforeItsHostMovesThereIsARepeatOfTheTransit` |
 | [B139](fixed/B139.md) | Fixed | `tests/system/test_undrawn.py` |
