@@ -14,7 +14,7 @@
 namespace sojourn::demo {
 namespace {
 
-/// A thread's load is counted in bytes of recorded reports a second. This much takes about a fifth of a core, which
+/// A thread's load is counted in bytes of recorded reports a second. This much takes under half of a core, which
 /// leaves room for a backlog.
 constexpr double bytes_for_each_thread = 25e6;
 /// A player's pings and timers cost as much as this.

@@ -127,7 +127,7 @@ TEST(Players, LeaveTheLastSiteAndTheNamedProbesReal) {
   const emulator::EmulationPtr emulation = small_backbone();
   const ProbeKinds kinds = or_throw(choose_players(*emulation, {.folder = "any", .real = {"north-h1"}}));
   std::vector<std::string> real;
-  for (const size_t tap : kinds.real) real.push_back(emulation->taps()[tap].name);
+  std::ranges::transform(kinds.real, std::back_inserter(real), [&](size_t tap) { return emulation->taps()[tap].name; });
   EXPECT_THAT(real, testing::ElementsAre("north-h1", "site012-e1", "site012-h1"));
   EXPECT_EQ(kinds.played.size(), emulation->taps().size() - 3);
   EXPECT_THAT(or_throw(choose_players(*emulation, {})).played, testing::IsEmpty());
