@@ -97,7 +97,7 @@ def test_players_carry_a_backbone_through_a_cut_and_their_reports_are_recorded_o
 
 def test_a_leaky_taps_player_passes_on_notices_so_a_thin_lane_has_no_false_loss(tmp_path):
     load = ["--scenario=leaky-mirror", "--fraction=1", "--seed=4", "--dir", tmp_path / "cluster"]
-    # It exits with 1, as with real probes: a live tap stays in doubt for longer than the checker's goals allow.
+    # It exits with 1, as it does with real probes, since north to ops has more losses unknown than its goal allows.
     output = sojourn("bench", *load, "--recorded", tmp_path / "recorded", check=False).stdout
     assert "wrong answers: none" in output, output
     assert int(re.search(r"passed on (\d+) notices", output)[1]) > 0
