@@ -13,6 +13,7 @@
 #include "config/routes.h"
 #include "config/section.h"
 #include "config/stated_traffic.h"
+#include "config/tunnels.h"
 #include "config/watches.h"
 
 namespace sojourn::config {
@@ -159,13 +160,14 @@ class NetworkReader {
  public:
   explicit NetworkReader(const toml::table& document)
       : top_(document, "the file's top level",
-             {"sampling", "matching", "site", "probe", "watch", "multicast", "min_delay", "collector", "sla",
+             {"sampling", "matching", "site", "probe", "tunnel", "watch", "multicast", "min_delay", "collector", "sla",
               "maintenance", "retention"}) {}
 
   Network read() && {
     read_settings();
     read_sites();
     read_probes();
+    read_tunnels();
     read_vias();
     read_stated_traffic();
     read_multicast();
@@ -218,19 +220,12 @@ class NetworkReader {
   Site& site_with(SiteId id) { return *std::ranges::lower_bound(network_.sites, id, {}, &Site::id); }
 
   void read_sites() {
-    std::map<Prefix, std::pair<std::string, size_t>> owners;
     for (const Section& section : site_tables()) {
       Site& site = network_.sites.emplace_back();
       site.name = sites_.declare(section);
       site.id = id_of(site.name);
       section.require("prefixes", "[\"10.2.0.0/16\"]");
-      for (const auto& [prefix, line] : section.prefixes("prefixes")) {
-        if (const auto [owner, fresh] = owners.try_emplace(prefix, site.name, line); !fresh) {
-          throw Mistake{line, fmt::format("prefix {} already belongs to site \"{}\" (line {}); list it only once",
-                                          format_prefix(prefix), owner->second.first, owner->second.second)};
-        }
-        site.prefixes.push_back(prefix);
-      }
+      for (const Section::PrefixAt& prefix : section.prefixes("prefixes")) listed_prefixes_.give(site, prefix, false);
       site.link_mbps = section.number("link_mbps", 0.1, 10e6).value_or(site.link_mbps);
       site.link_assumed = !section.has("link_mbps");
       site.link_declared_at = std::to_string(section.line("link_mbps"));
@@ -275,6 +270,23 @@ class NetworkReader {
     std::ranges::sort(network_.probes, {}, &Probe::id);
     for (Site& site : network_.sites) {
       std::ranges::sort(site.probes, {}, [&](ProbeId id) -> const std::string& { return network_.probe(id)->name; });
+    }
+  }
+
+  void read_tunnels() {
+    if (!has_newer_key(top_, "tunnel", 3)) return;
+    std::set<std::string_view> named;
+    for (const Probe& probe : network_.probes) named.insert(probe.circuit);
+    named.erase("");
+    const std::vector<std::string_view> circuits(named.begin(), named.end());
+    PrefixOwners owners = listed_prefixes_;
+    for (const Section& section : top_.tables("tunnel", most_rules, {"sites", "outer", "circuit"})) {
+      section.require("sites", R"(["west", "ops"])");
+      std::vector<Site*> sites;
+      for (const Section::NameAt& name : section.names("sites")) sites.push_back(&site_with(sites_.refer(name)));
+      for (const TunnelEnd& end : read_tunnel_ends(section, sites, listed_prefixes_))
+        owners.give(*end.site, end.outer, true);
+      check_tunnel_circuit(section, circuits);
     }
   }
 
@@ -486,6 +498,7 @@ class NetworkReader {
   Names probes_{"probe"};
   Names watches_{"watch"};
   Network network_;
+  PrefixOwners listed_prefixes_;                              // Under `prefixes`, and not by a tunnel.
   OutsideTunnels outside_tunnels_ = OutsideTunnels::unknown;  // For the sites that do not say.
 };
 

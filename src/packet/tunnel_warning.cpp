@@ -34,8 +34,8 @@ void TunnelWarning::report(const config::Site& site, std::vector<std::string>& w
     pairs.push_back(fmt::format("{} and {}", format_address(one.ends.first), format_address(one.ends.second)));
   warnings.push_back(fmt::format(
       "{}, as between {}; it is in no row, and missing packets that it could have carried are unknown "
-      "(unlisted_tunnel); if it joins two sites, add its addresses to their prefixes; if no such tunnel does, add "
-      "outside_tunnels = \"unrelated\" to the [[site]] \"{}\"",
+      "(unlisted_tunnel); if it joins two sites, add a [[tunnel]] with their names as sites and its addresses as "
+      "outer; if no such tunnel does, add outside_tunnels = \"unrelated\" to the [[site]] \"{}\"",
       tunnel_warning, fmt::join(pairs, ", or "), site.name));
 }
 

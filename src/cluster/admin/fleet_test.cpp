@@ -79,6 +79,17 @@ TEST_F(Upgrade, RefusesAFileThatAProbeOfTheLastReleaseCouldNotRead) {
   EXPECT_TRUE(rig.order(order));
 }
 
+TEST_F(Upgrade, RefusesATunnelWhileAProbeIsBelowItsLevel) {
+  const order::Apply order{
+      "next.toml", network_text(2) + "[[tunnel]]\nsites = ['s0', 's1']\nouter = ['198.51.100.7', '203.0.113.1']\n"};
+  rig.probes["s1-h"].levels = {2, 2};
+  rig.world.run_for(2s);
+  EXPECT_THAT(rig.order(order).error().message, HasSubstr("tunnel needs level 3, which these probes lack: s1-h"));
+  rig.probes["s1-h"].levels = older;
+  rig.world.run_for(2s);
+  EXPECT_TRUE(rig.order(order));
+}
+
 TEST_F(Upgrade, WaitsForACollectorThatIsDownSinceItMayComeBackOlder) {
   upgrade_all();
   rig.crash("c3", false);

@@ -35,7 +35,7 @@ const remedies = new Map(
     inconclusive: "Too little was seen to tell loss from a NAT or a router. Watch the flow at 1 in 1.",
     unlisted_tunnel:
       "A tunnel to an address of no site could have carried them, and the probe's warning names it. " +
-      `Add its addresses to the sites' prefixes, or if it joins no two sites, set outside_tunnels = "unrelated". ` +
+      `Add a [[tunnel]] with its addresses, or if it joins no two sites, set outside_tunnels = "unrelated". ` +
       "If that is set, a tunnel's frames kept pace with the missing packets, perhaps by chance.",
     way_unknown: "More than one way through the hubs fits them. Name the circuits, or set fed_by.",
     never_joined: "The receiver was never seen to join the group. If it does not want it, take it out of receivers.",
