@@ -1,0 +1,5 @@
+add_executable(digest_judging digest_judging_main.cpp replay.cpp sealed_load.cpp)
+target_link_libraries(digest_judging PRIVATE demo CLI11::CLI11)
+if(NOT SOJOURN_SANITIZE)
+  target_link_libraries(digest_judging PRIVATE PkgConfig::jemalloc)
+endif()
