@@ -174,13 +174,19 @@ groups:
           or count(max by (probe) (max_over_time(sojourn_cluster_probe_reporting[6m]))
             unless max by (probe) (sojourn_cluster_probe_reporting))
       # Its counters stand still while results are late, so 5 minutes cover an ever shorter tail of the time before.
-      # So they do once a probe has been retired, which takes its series away.
+      # So they do once a probe has been retired, which takes its series away, or while a tap of the path is blind.
       # Not by increase(), which has no value where its range holds only one scrape, nor by a plain offset, which has none
       # after a scrape that failed.
       - record: path:sojourn_held_up:bool
         expr: >
-          path:sojourn_decided_packets:increase5m
-          and on () cluster:sojourn_results_may_wait:bool
+          (
+            path:sojourn_decided_packets:increase5m and on () cluster:sojourn_results_may_wait:bool
+            or path:sojourn_decided_packets:increase5m
+              and on (src_site) label_replace(site:sojourn_probe_trouble:bool, "src_site", "$1", "site", "(.*)")
+            or path:sojourn_decided_packets:increase5m
+              and on (dst_site) label_replace(site:sojourn_probe_trouble:bool, "dst_site", "$1", "site", "(.*)")
+            or path:sojourn_decided_packets:increase5m and on (hub) hub:sojourn_probe_trouble:bool
+          )
           unless on (src_site, dst_site, segment, carrier, hub) (
             sojourn_path_delivered_packets_total > 0
               unless sojourn_path_delivered_packets_total == last_over_time(sojourn_path_delivered_packets_total[5m] offset 1m))

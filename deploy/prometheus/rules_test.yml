@@ -710,6 +710,34 @@ tests:
           - exp_labels: {severity: critical, src_site: a, dst_site: b, segment: leg, carrier: Blue, hub: h}
             exp_annotations: {summary: "Loss from a to b in the leg segment from h, on Blue"}
 
+  - name: not even if the last packets that it saw were all delivered
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="leg",carrier="Blue",hub="h"}', values: 0+50x10 500x19}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="leg",carrier="Blue",hub="h"}', values: 0+950x10 9530x19}
+      - {series: 'sojourn_path_unknown_packets_total{src_site="a",dst_site="b",segment="leg",carrier="Blue",hub="h"}', values: 0x30}
+      - {series: 'sojourn_cluster_probe_capture_healthy{probe="h1",site="h"}', values: 1x10 0x19}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: SojournPathLoss
+        exp_alerts:
+          - exp_labels: {severity: critical, src_site: a, dst_site: b, segment: leg, carrier: Blue, hub: h}
+            exp_annotations: {summary: "Loss from a to b in the leg segment from h, on Blue"}
+
+  - name: nor does a blind tap at the source whose last packets were all delivered
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="wan",carrier="Blue"}', values: 0+50x10 500x19}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="wan",carrier="Blue"}', values: 0+950x10 9530x19}
+      - {series: 'sojourn_path_unknown_packets_total{src_site="a",dst_site="b",segment="wan",carrier="Blue"}', values: 0x30}
+      - {series: 'sojourn_cluster_probe_capture_healthy{probe="a1",site="a"}', values: 1x10 0x19}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: SojournPathLoss
+        exp_alerts:
+          - exp_labels: {severity: critical, src_site: a, dst_site: b, segment: wan, carrier: Blue}
+            exp_annotations: {summary: "Loss from a to b in the wan segment, on Blue"}
+
   - name: nor does a retired probe clear its carrier's
     interval: 1m
     input_series:

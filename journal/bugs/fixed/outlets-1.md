@@ -17,4 +17,6 @@ A model tester found it, and read the cause in the code.
 
 **Cost.** After a move to another hub, the alert clears in half an hour, and not 5 minutes.
 
-**Test.** A case in `deploy/prometheus/rules_test.yml`, and the script outlets-1.
+**A second cause.** The script still failed now and then. As the 5-minute window drains, it holds only the last packets before the tap went dark. If 20 or more of those were all delivered, the path counted as mended. A path whose counters stand still is now held up by trouble at the probes of its ends or its hub, as it was by late results.
+
+**Test.** Three cases in `deploy/prometheus/rules_test.yml`, and the script outlets-1.
