@@ -27,14 +27,26 @@ std::set<Bytes> contents_of(const fakes::FakeDisk& disk, const std::string& pref
   return contents;
 }
 
+std::vector<cluster::ShardRecord> shard_records_in(const Registry::Entries& entries) {
+  std::vector<cluster::ShardRecord> records;
+  for (const auto& [key, value] : entries) {
+    if (key.starts_with("state/shard/"))
+      records.push_back(or_throw(unpack<cluster::ShardRecord>({"a shard's record", 1}, bytes_of(value))));
+  }
+  return records;
+}
+
 /// etcd may have taken a head of which its collector has yet to hear (docs/formats/peers.md#etcd).
 uint64_t blocks_in(const Registry::Entries& entries) {
   uint64_t blocks = 0;
-  for (const auto& [key, value] : entries) {
-    if (key.starts_with("state/shard/"))
-      blocks += or_throw(unpack<cluster::ShardRecord>({"a shard's record", 1}, bytes_of(value))).head.height;
-  }
+  for (const cluster::ShardRecord& record : shard_records_in(entries)) blocks += record.head.height;
   return blocks;
+}
+
+/// A collector that has just joined a lone one is settled before it has been given any shard.
+bool has_a_lone_replica(const Registry::Entries& entries) {
+  return std::ranges::any_of(shard_records_in(entries),
+                             [](const cluster::ShardRecord& record) { return record.placement.replicas.size() == 1; });
 }
 
 }  // namespace
@@ -579,7 +591,8 @@ void Nemesis::watch_repair() {
   if (!short_of_copies_) return;
   const bool settled = !recovering_etcd_ && !has_bare_folders_ && stage_.members.size() >= 2 &&
                        !administrator_.is_changing_members() &&
-                       std::ranges::all_of(collectors_, [](auto& one) { return one.switched_off || one.settled(); });
+                       std::ranges::all_of(collectors_, [](auto& one) { return one.switched_off || one.settled(); }) &&
+                       !has_a_lone_replica(world_.etcd().entries);
   if (!settled || (damage_is_latent_ && !spells_.empty())) {
     unsettled_at_ = world_.now();
   } else if (!damage_is_latent_ || world_.now() - unsettled_at_ > quiet_after_damage) {

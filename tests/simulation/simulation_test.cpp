@@ -36,6 +36,14 @@ class Simulation : public testing::Test {
 
 TEST_F(Simulation, KeepsEveryPromise) { expect_promises_kept(seeds, {}); }
 
+// A second collector joins a lone one, whose disk must not be lost before the shards have been copied.
+TEST_F(Simulation, SparesTheOnlyReplicaOfAClusterThatHasJustGrown) {
+  simulate_all(211, 211, {}, 1, [](uint64_t seed, const Outcome& outcome) {
+    EXPECT_EQ(describe(seed, outcome), "");
+    return true;
+  });
+}
+
 // These mixes reach states that are rare when the seed chooses the faults.
 TEST_F(Simulation, KeepsEveryPromiseWhileShardsMove) {
   expect_promises_kept(seeds / 4, {Trouble::member_change, Trouble::probe_cut});
