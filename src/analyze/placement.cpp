@@ -170,7 +170,13 @@ Result<std::vector<Alignment>> Placement::align_captures() {
         std::ranges::count(unmet, i) > 0 ? surveys_[i].breaks : unchecked_breaks(surveys_[i], surveys_));
     if (step > 0ns) ends[i] = {};
     if (step > 0ns || ends[i].most_ms > 0) guessed[i] += step;
-    if (leeways[i] > unstated_leeway) guessed[i] += std::chrono::ceil<std::chrono::milliseconds>(leeways[i]);
+    // A small leeway is not stated by itself, but an error that is stated must cover it.
+    const auto leeway = std::chrono::ceil<std::chrono::milliseconds>(leeways[i]);
+    if (leeway > unstated_leeway || (guessed.contains(i) && guessed[i] > 0ns)) {
+      guessed[i] += leeway;
+    } else if (ends[i].most_ms > 0) {
+      ends[i].most_ms += static_cast<uint32_t>(leeway.count());
+    }
   }
   for (const auto& [i, error] : guessed) {
     // With no true time to go by, its own stamps are as good as the first capture's.

@@ -2,7 +2,8 @@
 // - By a guess at the WAN's delay: the loss wait, for each guess between it and a sure clock. That assumes that the
 //   fastest packets arrived within the loss wait.
 // - By traffic in both directions: the longer of their least delays, and as much as its clock is seen to move. The
-//   same of each capture between it and a sure clock comes on top. A sum of up to 250 ms is not stated.
+//   same of each capture between it and a sure clock comes on top. A sum of up to 250 ms is stated only
+//   as part of another error.
 // - By its own stamps: 2 s. That assumes that it truly started or stopped within a second of the other capture.
 // - If its stamps break by over 0.4 s where no shared packet shows the step, the largest break and 0.4 s come on top.
 //   That assumes that its clock stepped once at most.

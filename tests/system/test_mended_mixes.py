@@ -13,12 +13,14 @@ MIXES = sorted(FOLDER.glob("*.toml"))
 MOST_SHORT_PATHS = {
     "a-like-packet-off-the-lane-is-no-twin-120000726": 0,
     "auto-thins-a-flow-before-the-window-behind-a-nat-760073": 4,
+    "a-doubling-tap-drops-a-packets-first-frame-1091000065": 2,
     "detour-double-count-214000720": 2,
     "detour-false-loss-221000986": 0,
     "detour-false-loss-221002766": 0,
     "each-of-a-sites-clocks-is-seconds-off": 0,
     "fresh-false-loss-663001690": 5,
     "group-beside-a-silent-hub-850682": 2,
+    "guessed/a-stated-error-covers-the-leeway-956502205": 2,
     "hub-moved-host-beside-overlapping-taps-430000108": 1,
     "hub-twins-false-loss-470001061": 3,
     "hub-twins-or-copies-231000187": 2,
@@ -37,12 +39,16 @@ MOST_SHORT_PATHS = {
 }
 
 
+def short_paths(table):
+    return int(re.search(r"\((\d+) of \d+ paths\)", table)[1])
+
+
 @pytest.mark.parametrize("mix", MIXES, ids=lambda mix: mix.stem)
 def test_no_row_is_wrong(mix):
     table = sojourn("scenarios", mix, "--seeds", 1, "--one-in", 0, "--strict-seconds", check=False).stdout
     assert "1 runs: 0 with a wrong row" in table and " 0 refused" in table, table
     if mix.stem in MOST_SHORT_PATHS:
-        assert int(re.search(r"\((\d+) of \d+ paths\)", table)[1]) <= MOST_SHORT_PATHS[mix.stem], table
+        assert short_paths(table) <= MOST_SHORT_PATHS[mix.stem], table
 
 
 @pytest.mark.parametrize("mix", sorted(FOLDER.glob("decided/*.toml")), ids=lambda mix: mix.stem)
@@ -52,7 +58,9 @@ def test_no_path_falls_short_either(mix):
 
 @pytest.mark.parametrize("mix", sorted(FOLDER.glob("guessed/*.toml")), ids=lambda mix: mix.stem)
 def test_seconds_that_are_guessed_wrongly_lie_within_their_stated_error(mix):
-    sojourn("scenarios", mix, "--seeds", 1, "--one-in", 0)
+    table = sojourn("scenarios", mix, "--seeds", 1, "--one-in", 0, check=False).stdout
+    assert "1 runs: 0 with a wrong row" in table and " 0 refused" in table, table
+    assert short_paths(table) <= MOST_SHORT_PATHS.get(f"guessed/{mix.stem}", 0), table
     assert "WRONG" in sojourn("scenarios", mix, "--seeds", 1, "--one-in", 0, "--strict-seconds", check=False).stdout
 
 

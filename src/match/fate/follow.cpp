@@ -49,6 +49,7 @@ class Follower {
     }
     if (followed_.shedding.lists_cores()) doubt_those_thinned_by_id(window_, followed_.shedding, followed_.packets);
     doubt_unseen_copies(blind || leaks);
+    if (blind) doubt_first_departures();
     if (!far_blind.empty()) doubt_first_arrivals(copied, far_blind);
     unseen.doubt(followed_.packets);
     fragments.judge(followed_.packets, patience_, fragments.may_be_torn() && hides_twins());
@@ -93,6 +94,13 @@ class Follower {
       if (!is_in_wan && !was_doubled && !left_by_several_carriers(*packet.group)) continue;
       packet.arrival = nullptr;
       if (!is_timed) packet.mark_unknown(span->reason, span->nodes);
+    }
+  }
+
+  void doubt_first_departures() {
+    for (Packet& packet : followed_.packets) {
+      if (packet.fate == Fate::delivered && packet.arrival != nullptr && survey_.may_lack_its_first_frame(*packet.sent))
+        packet.arrival = nullptr;
     }
   }
 

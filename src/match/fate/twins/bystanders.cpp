@@ -23,6 +23,7 @@ bool Bystanders::include(const Group& group, const Sighting& sent, const Sightin
   if (std::ranges::none_of(way.custom->ranges(), [&](DelayRange usual) { return holds(usual, came - left); }))
     return false;
   if (arrival.copies > sent.copies && arrival.copies > survey_.habits(window_.to).copies[arrival.node]) return false;
+  if (survey_.may_lack_its_first_frame(sent)) return false;
   if (!holds(way.shaded.range, came)) return true;
   // A copy that another hand-off missed may be what arrived first.
   const auto hides_a_copy = [](const Blindness& span) { return !is_absence(span.reason); };

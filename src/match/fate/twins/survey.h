@@ -47,6 +47,12 @@ class Survey {
     return close_repeats_->contains(flow);
   }
 
+  /// A near tap that makes copies, and was dropping frames, may have kept only a later copy. Its stamp is then too late
+  /// to time the packet by.
+  bool may_lack_its_first_frame(const Sighting& sent) {
+    return sent.copies < habits(window_.from).copies[sent.node] && segment().was_blind_to(sent);
+  }
+
   bool clocks_may_lie() {
     if (!clocks_may_lie_) clocks_may_lie_ = agreement_of(window_).may_lie;
     return *clocks_may_lie_;
