@@ -22,7 +22,7 @@ Branches that were under way crossed the change by running the script on each of
 ## What was checked
 
 Before it landed, all 436 finds of the time ran under the new layout: 410 held, 11 open ones failed as they should, and 12 were skipped for want of old programs.
-Three failed. One was the script's fault: it had removed an `import os` from a program inside a string. The others were disks-1 and outlets-1, which CI leaves out.
+Three failed. One was the script's fault: it had removed an `import os` from a program inside a string. The others were disks-1 and outlets-1, which CI leaves out. [Neither was a regression](four-late-failures.md).
 `analyze` gave the same 349,727 rows, byte for byte, before and after, on 40 fresh mixes and 20 group mixes.
 
 ## Not done

@@ -15,3 +15,5 @@ Found by a model tester. With both ends cut off for 100 s, or replayed 50 s afte
 **Why the simulation missed it.** With hubs its cuts mostly lasted seconds, and hit one site at a time. And a rewrite must halve a segment, which takes a hub with much traffic of its own. The mode `waiting` has all three. Without the fix, one of the test's three seeds fails.
 
 **Tests.** `Simulation.KeepsAHubsInputWhileBothEndsAreAway`, `Keeping.AHubsInputGoesOnceBothEndsOfAPathAreRetired`.
+
+The script fails now and then for another reason, with no record lost: [a chance trace](../../four-late-failures.md#disks-1).

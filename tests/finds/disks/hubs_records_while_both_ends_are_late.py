@@ -91,10 +91,11 @@ def play(case):
         sent, lost, unknown = (sum(row[field] for row in rows) for field in ("sent", "lost", "unknown"))
         truth = case.truth(("north", "ops", segment, entrance), start, end)
         medians = [row["delay_us"]["p50"] / 1000 for row in rows if row["delay_us"]] or [0]
+        doubts = [(row["time"] - case.t0, row["unknown_because"]) for row in rows if row["unknown"]]
         right &= (sent, lost) == truth and max(medians) - min(medians) < 1
         words.append(
             f"{segment} from {entrance}: {len(rows)} final rows, sent {sent} of {truth[0]}, lost {lost} of "
-            f"{truth[1]}, unknown {unknown}, median {min(medians):.1f} to {max(medians):.1f} ms"
+            f"{truth[1]}, unknown {unknown} {doubts[:3]}, median {min(medians):.1f} to {max(medians):.1f} ms"
         )
     named = case.get("c1", "paths", start=start, end=end, state="final")["unavailable"]
     return right, "; ".join(words) + f"; unavailable {named}"
