@@ -23,7 +23,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
-from rig import API_PORT, CHECKING_PORT, ETCD_PORT, REPORT_PORT, RESTARTS, Case, Fault, Feeder, Rig
+from layout import API_PORT, CHECKING_PORT, ETCD_PORT, REPORT_PORT, RESTARTS, Case, Fault, Feeder, Rig
 
 HERE = Path(__file__).parent
 LEAD_S = 15  # For the cluster to form.

@@ -14,7 +14,7 @@ MACHINES = Path(__file__).parents[2] / "bench" / "machines"
 sys.path.insert(0, str(MACHINES))
 import history  # noqa: E402
 import record  # noqa: E402
-import rig  # noqa: E402
+import layout  # noqa: E402
 
 ANY = object()
 
@@ -186,9 +186,9 @@ def test_a_second_of_an_outage_may_trail_the_first_collector(first, second, late
 
 
 def test_a_case_tells_when_each_collector_is_absent():
-    assert rig.Case.read("second-fault").absences("c2") == [(50, 65)]
-    assert rig.Case.read("kill").absences("c1") == [(15, math.inf)]
-    assert rig.Case.read("stolen-cpu").absences("c1") == []
+    assert layout.Case.read("second-fault").absences("c2") == [(50, 65)]
+    assert layout.Case.read("kill").absences("c1") == [(15, math.inf)]
+    assert layout.Case.read("stolen-cpu").absences("c1") == []
 
 
 @pytest.mark.parametrize(
