@@ -103,7 +103,7 @@ Ending serve(CollectorOptions options, cluster::CollectorSettings settings, io::
   for (const std::string& member : options.etcd) etcd.push_back(or_throw(parse_endpoint(member)));
 
   // Input, results, the ledger and housekeeping may each be waiting for the disk, even on a small machine.
-  io::EventLoop loop(std::max(std::clamp(settings.cores, 6U, 8U), cluster::matching_threads(settings)));
+  io::EventLoop loop(std::max(std::clamp(settings.cores, 6U, 8U), cluster::matching_threads(settings) + 1));
   const io::SideLoops sides = add_side_loops(loop, *settings.network, settings.founders.size());
   settings.probe_loop = sides.probes;
   const Identity self{Role::collector, api.collector};

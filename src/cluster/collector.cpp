@@ -76,7 +76,7 @@ class Node final : public Collector {
         gateway_(settings.probe_loop != nullptr ? *settings.probe_loop : loop, loop, settings.levels,
                  {std::bind_front(&Node::save_batch, this), std::bind_front(&Node::save_gap, this),
                   std::bind_front(&Node::hear, this), std::bind_front(&Node::note_live_save, this)}) {
-    roles_.dispatcher().connect({registry, liveness_, std::bind_front(&Node::tell_notice, this)});
+    roles_.judging().connect({registry, liveness_, std::bind_front(&Node::tell_notice, this)});
     intake_.oldest_offered = [this] { return liveness_.oldest_offered(); };
     intake_.is_closed = std::bind_front(&Node::is_closed, this);
     intake_.on_too_late = std::bind_front(&Node::note_too_late, this);
@@ -157,7 +157,7 @@ class Node final : public Collector {
       };
     }
     fit_page(query, scheduler_);
-    const Nanos wait = roles_.dispatcher().note_query(query);
+    const Nanos wait = roles_.judging().note_query(query);
     if (wait == 0ns) return gatherer_.query(std::move(query), std::move(done), std::move(progress));
     loop_.schedule(wait, [=, this, query = std::move(query)] { gatherer_.query(query, done, progress); });
   }

@@ -83,7 +83,7 @@ Overview::Overview(const Parts& parts)
     respond({oldest_unfinished(request.shards & the_.peers.condition().able, std::nullopt)});
   });
   // A reader who has seen a replay acknowledged must not find a status with nothing unfinished.
-  the_.roles.dispatcher().on_older_seconds().listen([this] { early_digest_.request(); });
+  the_.roles.judging().on_older_seconds().listen([this] { early_digest_.request(); });
   repeat(the_.loop, digest_period, [this] {
     count_copies();
     the_.peers.broadcast(digest(multicast_.take_news()));
@@ -189,7 +189,7 @@ Digest Overview::digest(RangeSet multicast_seconds) const {
                 .newest_row = the_.archive.newest_row(),
                 .problems = the_.upkeep.problems(),
                 .multicast_seconds = {std::move(multicast_seconds)}};
-  for (Shard shard = 0; shard < shard_count; ++shard) the_.roles.worker(shard).describe(digest);
+  the_.roles.judging().describe(digest);
   digest.unlisted_degraded += keep_every_fault(digest.degraded, most_in_a_digest);
   std::vector<std::string>& problems = digest.problems;
   std::ranges::move(the_.scheduler.problems(), std::back_inserter(problems));

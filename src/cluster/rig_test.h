@@ -15,6 +15,12 @@ inline constexpr Second rig_start = std::chrono::duration_cast<std::chrono::seco
 /// Sites s0, s1 and so on, each with the probes sN-e and sN-h.
 [[nodiscard]] std::string network_text(int sites);
 
+/// Enough to have joins dropped, and not enough to count as overload.
+struct FullMemory final : MemoryGauge {
+  [[nodiscard]] size_t resident_bytes() const override { return size_t{962} << 20; }
+  void give_back() override {}
+};
+
 class Rig {
  public:
   struct Server {

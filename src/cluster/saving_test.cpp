@@ -61,18 +61,29 @@ TEST(Saving, ACutSiteWaitsAloneAndEndsExact) {
   const Second begin = rig.now() + 1;
   rig.probes["s1-e"].cut = rig.probes["s1-h"].cut = true;
   rig.world.run_for(40s);
-  for (const auto kind : {results::RowKind::path, results::RowKind::flow}) {
-    const results::Answer answer =
-        rig.ask("c1", {.kind = kind, .start = begin, .end = begin + 35, .segment = results::Segment::wan});
-    EXPECT_EQ(answer.unavailable.size(), kind == results::RowKind::flow ? 3U : 0U);
-    EXPECT_THAT(answer.unavailable, testing::Each(testing::StartsWith("some seconds of s1 -> ")));
+  results::Query query{.start = begin, .end = begin + 35, .segment = results::Segment::wan};
+  const auto count_waiting = [](const results::Answer& answer) {
     size_t waiting = 0;
     for (const results::Row& row : answer.rows) {
       EXPECT_EQ(row.state, touches(row, "s1") ? State::provisional : State::final);
       EXPECT_EQ(row.waiting_for.empty(), !touches(row, "s1"));
       waiting += row.dst_site == "s1" && row.pending == 12 ? 1 : 0;
     }
-    EXPECT_EQ(waiting, 3U * 35);
+    return waiting;
+  };
+  EXPECT_EQ(count_waiting(rig.ask("c1", query)), 3U * 35);
+  EXPECT_THAT(rig.ask("c1", query).unavailable, testing::IsEmpty());
+  // The flows of seconds that have long waited are named, unless the reader asks for one path's.
+  query.kind = results::RowKind::flow;
+  const results::Answer all_flows = rig.ask("c1", query);
+  EXPECT_LT(count_waiting(all_flows), 3U * 35);
+  EXPECT_THAT(all_flows.unavailable, testing::Contains(testing::StartsWith("some provisional rows of ")));
+  for (const std::string other : {"s0", "s2", "s3"}) {
+    std::tie(query.src_site, query.dst_site) = std::pair(other, "s1");
+    EXPECT_EQ(count_waiting(rig.ask("c1", query)), 35U);
+    EXPECT_THAT(rig.ask("c1", query).unavailable, testing::IsEmpty());
+    std::swap(query.src_site, query.dst_site);
+    EXPECT_THAT(rig.ask("c1", query).unavailable, testing::ElementsAre(testing::StartsWith("some seconds of s1 -> ")));
   }
   EXPECT_EQ(rig.status("c3").holdups.size(), 3U);
   rig.probes["s1-e"].cut = rig.probes["s1-h"].cut = false;

@@ -10,8 +10,6 @@ namespace {
 
 /// A second that has stayed unsettled for this long past its loss wait no longer keeps its input joined.
 constexpr Second patience = 3;
-/// Once that has run out, the input is not merely late, and the next seconds would only hold memory.
-constexpr Second patience_in_an_outage = 1;
 
 static_assert(config::most_probes_per_route <= node_count);
 
@@ -154,23 +152,26 @@ OpenSecond LaneInput::resume(Second second, uint64_t revisions) {
 }
 
 void LaneInput::note_judged(const OpenSecond& judged, bool settled) {
-  latest_judged_ = std::max(latest_judged_, judged.second);
-  const bool in_outage = latest_judged_ <= gave_up_at_ + 1;
-  const Second too_old = latest_judged_ - network_.loss_wait / 1s - (in_outage ? patience_in_an_outage : patience);
-  if (std::ranges::any_of(unsettled_, [&](const OpenSecond& open) { return open.second < too_old; }))
-    gave_up_at_ = latest_judged_;
-  std::erase_if(unsettled_,
-                [&](const OpenSecond& open) { return open.second == judged.second || open.second < too_old; });
+  std::erase_if(unsettled_, [&](const OpenSecond& open) { return open.second == judged.second; });
   if (!settled) unsettled_.push_back(judged);
-  // The caller may go on to ask for other segments of the same second.
-  Second oldest = judged.second;
-  for (const OpenSecond& open : unsettled_) oldest = std::min(oldest, open.second);
-  for (Track& track : tracks_) track.release_before(oldest);
-  for (WanOutcomes& outcomes : outcomes_) {
-    std::erase_if(outcomes, [&](const auto& one) {
-      return one.second.is_tentative || one.first < std::min(oldest, too_old) - patience;
-    });
+  for (WanOutcomes& outcomes : outcomes_)
+    std::erase_if(outcomes, [](const auto& one) { return one.second.is_tentative; });
+}
+
+void LaneInput::keep_joins_from(Second second) {
+  std::erase_if(unsettled_, [&](const OpenSecond& open) { return open.second < second; });
+  for (Track& track : tracks_) track.release_before(second);
+  // A second's legs read how the `wan` of the seconds before it ended.
+  for (WanOutcomes& outcomes : outcomes_)
+    outcomes.erase(outcomes.begin(), outcomes.lower_bound(second - network_.loss_wait / 1s - 2 * patience));
+}
+
+void LaneInput::keep_likely_joins(Second judged) {
+  Second oldest = judged;
+  for (const OpenSecond& open : unsettled_) {
+    if (open.second >= judged - network_.loss_wait / 1s - patience) oldest = std::min(oldest, open.second);
   }
+  keep_joins_from(oldest);
 }
 
 }  // namespace sojourn::match

@@ -35,8 +35,11 @@ class LaneInput {
 
   /// Progress holds only while the matcher's count of `revisions` stays the same.
   [[nodiscard]] OpenSecond resume(Second second, uint64_t revisions);
-  /// Lets go of the join as far as the seconds still to be judged allow.
   void note_judged(const OpenSecond& judged, bool settled);
+  /// Lets go of the joins that only earlier seconds read.
+  void keep_joins_from(Second second);
+  /// The same, for a caller who has just judged this second, and may come back to those that have lately not settled.
+  void keep_likely_joins(Second judged);
 
  private:
   void seat_probes();
@@ -50,8 +53,6 @@ class LaneInput {
   std::vector<Track> tracks_;   // By direction: the ends', and then any of the sites on the way.
   std::array<WanOutcomes, 2> outcomes_;
   std::vector<Superseded> superseded_;
-  Second latest_judged_ = second_of(earliest_slot);
-  Second gave_up_at_ = second_of(earliest_slot);  // `latest_judged_`, when patience last ran out.
   std::vector<OpenSecond> unsettled_;
   std::map<Second, std::array<Scouted, 2>> scouted_;
   uint64_t revisions_ = 0;  // When the open seconds' progress was made.

@@ -72,6 +72,10 @@ SlotRange reach(const config::Network& network, Second second, Nanos axis_error)
   return {slots.begin - late_memory / slot_time, std::max(slots.end, end_of_new_notices(second))};
 }
 
+Slot slots_to_settle(const config::Network& network) {
+  return network.sites.size() > 2 ? end_of_new_notices(-1) : first_horizon(-1);
+}
+
 std::vector<config::SiteId> sites_of(const config::Network& network, config::Lane lane) {
   std::vector<config::SiteId> sites = config::sites_on_the_way(network, lane);
   sites.insert(sites.begin(), {lane.low, lane.high});
@@ -99,6 +103,7 @@ struct Matcher::State {
   boost::unordered_flat_map<config::ProbeId, Seat> seats;
   boost::unordered_flat_map<uint64_t, std::unique_ptr<LaneInput>> lanes;
   uint64_t revisions = 0;  // Counts the changes to input that a verdict may have read. Only gaps allow any.
+  bool is_told_what_to_keep = false;
   ReviewsPtr reviews;
   OpenReview open_review = OpenReview::await;
 
@@ -194,6 +199,11 @@ void Matcher::forget(SlotRange slots) {
   erase_if(state_->lanes, [](const auto& lane) { return lane.second->empty(); });
 }
 
+void Matcher::keep_joins_from(Second second) {
+  state_->is_told_what_to_keep = true;
+  for (auto& [key, lane] : state_->lanes) lane->keep_joins_from(second);
+}
+
 Judgement Matcher::judge(config::Lane lane, Second second, SegmentSet wanted, Unsettled unsettled) {
   Judgement judgement{.settled = wanted, .review_seconds = {second, second + 1}};
   const config::Network& network = *state_->network;
@@ -255,6 +265,7 @@ Judgement Matcher::judge(config::Lane lane, Second second, SegmentSet wanted, Un
     tally_watches(judgement.verdicts[direction], network);
   }
   input->note_judged(open, judgement.settled == wanted);
+  if (!state_->is_told_what_to_keep) input->keep_likely_joins(second);
   tidy(judgement.awaited);
   std::erase_if(judgement.awaited, [&](const auto& awaited) { return awaited.second == latest_slot; });
   return judgement;

@@ -64,8 +64,11 @@ struct Scouting {
 /// To tell very late packets from strangers, a rare verdict reads back to here, if that is further.
 [[nodiscard]] Slot earliest_read(const config::Network& network, Second second);
 
+/// How many slots after its end a second is first worth judging: its rows between sites seldom settle sooner.
+[[nodiscard]] Slot slots_to_settle(const config::Network& network);
+
 /// Gives again the bytes of a slice that was added. If it cannot, the matcher and its current judgement are void.
-using Reread = std::function<SharedBytes(const batch::Header&, config::SiteId peer, batch::Direction)>;
+using Reread = std::function<SharedBytes(const batch::Header&, batch::Peer peer, batch::Direction)>;
 
 /// A settled verdict is a pure function of the input in its reach and of the network: the order in which input came,
 /// earlier calls and whatever else is held make no difference. What a matcher keeps between calls is only a cache.
@@ -93,6 +96,8 @@ class Matcher {
   void consult(ReviewsPtr reviews, OpenReview open_review);
   /// Frees the batches of these slots. They may be added again.
   void forget(SlotRange slots);
+  /// Frees the joins that only earlier seconds read. Until this is first called, it guesses which will be judged again.
+  void keep_joins_from(Second second);
 
   /// A slot that has been added neither way is waited for.
   [[nodiscard]] Judgement judge(config::Lane lane, Second second, SegmentSet wanted = all_segments,

@@ -145,7 +145,7 @@ TEST(Properties, AMatcherThatRereadsItsSlicesGivesTheSameVerdicts) {
   for (uint64_t seed = 0; seed < 6; ++seed) {
     const World world(seed, seed % 2 == 0);
     const std::vector<batch::Batch> batches = world.lab.batches();
-    Matcher forgetful(world.lab.network, [&](const batch::Header& header, config::SiteId peer, batch::Direction way) {
+    Matcher forgetful(world.lab.network, [&](const batch::Header& header, batch::Peer peer, batch::Direction way) {
       ++rereads;
       const auto& slices = std::ranges::find(batches, header, &batch::Batch::header)->slices;
       return std::ranges::find_if(slices, [&](const auto& one) { return one.peer == peer && one.direction == way; })
@@ -159,6 +159,27 @@ TEST(Properties, AMatcherThatRereadsItsSlicesGivesTheSameVerdicts) {
     }
   }
   EXPECT_GT(rereads, 0U);
+}
+
+TEST(Properties, AHubsSliceIsRereadByBothOfItsSites) {
+  Lab lab({"ah", "hh-1", "hh-2", "bh"});
+  for (Second second = 0; second < 8; ++second) {
+    for (Nanos at = second * 1s; const char* probe : {"ah", "hh-1", "hh-2", "bh"})
+      lab.see(probe, at += 1ms, {.id = static_cast<uint64_t>(second)});
+  }
+  const std::vector<batch::Batch> batches = lab.batches();
+  size_t at_the_hub = 0;
+  Matcher matcher(lab.network, [&](const batch::Header& header, auto peer, batch::Direction way) {
+    const auto& slices = std::ranges::find(batches, header, &batch::Batch::header)->slices;
+    const auto slice =
+        std::ranges::find_if(slices, [&](const auto& one) { return one.peer == peer && one.direction == way; });
+    EXPECT_NE(slice, slices.end());
+    at_the_hub += way == batch::Direction::through ? 1 : 0;
+    return slice != slices.end() ? slice->bytes : SharedBytes();
+  });
+  for (const batch::Batch& batch : batches) matcher.add(batch);
+  for (const Second second : {0, 7, 0}) std::ignore = Lab::judge(matcher, second, Segment::leg);
+  EXPECT_GT(at_the_hub, 0U);
 }
 
 TEST(Properties, ASettledVerdictIgnoresOrderRepeatsAndLaterInput) {

@@ -8,7 +8,11 @@ Nanos scaled(Nanos effort, double slowness) { return std::chrono::duration_cast<
 
 }  // namespace
 
-Nanos FakeHost::steady_now() const { return world.now - World::start + 1h; }
+Nanos FakeHost::steady_now() const {
+  // A job runs in an instant, but must be able to tell how long it would have taken so far.
+  const Nanos in_job = job_began_at_byte_ ? time_of_job() : 0ns;
+  return world.now - World::start + 1h + in_job;
+}
 Nanos FakeHost::wall_now() const { return world.now + clock_offset; }
 uint64_t FakeHost::random() { return world.random(); }
 void FakeHost::schedule(Nanos delay, Task task) { world.schedule(this, delay, std::move(task)); }
@@ -68,20 +72,29 @@ void FakeHost::offload(Pool pool, Task work, Task done) {
   }
   const Nanos half = pool_delays.at(static_cast<size_t>(pool)) / 2;
   schedule(world.up_to(half), [this, pool, half, work = std::move(work), done = std::move(done)]() mutable {
-    pool == Pool::disk ? work() : void(run_job(work));
-    schedule(world.up_to(half), std::move(done));
+    if (pool == Pool::disk) work();
+    const Nanos took = pool == Pool::disk ? 0ns : run_job(work);
+    schedule(took + world.up_to(half), std::move(done));
   });
 }
 
+Nanos FakeHost::effort_of_job() const {
+  const uint64_t bytes = disk_ != nullptr ? disk_->bytes_read() - *job_began_at_byte_ : 0;
+  return price::job + price::byte_read_by_job * static_cast<int64_t>(bytes);
+}
+
+Nanos FakeHost::time_of_job() const { return scaled(effort_of_job(), slowness_.jobs) + time_taken_by_job_; }
+
 Nanos FakeHost::run_job(const Task& work) {
-  const auto bytes_read = [this] { return disk_ != nullptr ? disk_->bytes_read() : 0; };
-  const uint64_t before = bytes_read();
+  time_taken_by_job_ = 0ns;
+  job_began_at_byte_ = disk_ != nullptr ? disk_->bytes_read() : 0;
   const FakeHost* const outer = std::exchange(world.running, this);
   work();
   world.running = outer;
-  const Nanos effort = price::job + price::byte_read_by_job * static_cast<int64_t>(bytes_read() - before);
-  effort_.jobs += effort;
-  return scaled(effort, slowness_.jobs);
+  effort_.jobs += effort_of_job();
+  const Nanos time = time_of_job();
+  job_began_at_byte_.reset();
+  return time;
 }
 
 void FakeHost::run_waiting_job(std::deque<Job>& jobs) {

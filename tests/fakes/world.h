@@ -43,6 +43,8 @@ class Host : public Loop, public Transport, public Registry {
   virtual void set_clock_offset(Nanos offset) = 0;
   /// Offloaded work takes a random time up to this.
   virtual void set_pool_delay(Pool pool, Nanos longest) = 0;
+  /// Called from within one of its jobs, makes that job take so much longer. Otherwise it does nothing.
+  virtual void take_time(Nanos time) = 0;
   /// The loop then does one task at a time, and the compute and read pools one job each. The rest wait their turn.
   /// Jobs pay for what they read from `disk`, which must last while the host runs.
   virtual void set_slowness(Slowness slowness, const FakeDisk& disk) = 0;

@@ -40,6 +40,7 @@ class FakeHost final : public Host {
   void pause(Nanos duration) override;
   void set_clock_offset(Nanos offset) override { clock_offset = offset; }
   void set_pool_delay(Pool pool, Nanos longest) override { pool_delays.at(static_cast<size_t>(pool)) = longest; }
+  void take_time(Nanos time) override { time_taken_by_job_ += job_began_at_byte_ ? time : 0ns; }
   void set_slowness(Slowness slowness, const FakeDisk& disk) override;
   [[nodiscard]] Effort effort() const override { return effort_; }
 
@@ -70,9 +71,13 @@ class FakeHost final : public Host {
   void run_waiting_task();
   /// Returns how long the work takes.
   Nanos run_job(const Task& work);
+  [[nodiscard]] Nanos effort_of_job() const;
+  [[nodiscard]] Nanos time_of_job() const;
   void run_waiting_job(std::deque<Job>& jobs);
 
   Slowness slowness_;
+  std::optional<uint64_t> job_began_at_byte_;  // Of those read from the disk, while a job runs.
+  Nanos time_taken_by_job_{};
   const FakeDisk* disk_ = nullptr;
   Effort effort_;
   Nanos busy_until_{};

@@ -985,14 +985,14 @@ TEST(Restore, MinutesOutliveTheWriteOffOfTheirSecondsAndAreCopiedToANewDisk) {
 
 TEST(Restore, ASummaryGivesWhatIsLeftBesideMinutesThatNobodyHas) {
   Saved rig(2);
-  rig.world.run_for(290s);
+  rig.world.run_for(300s);
   rig.expire_seconds();
   ASSERT_TRUE(rig.save());
   rig.flip_a_bit(rig.first_file("/minutes_1_"));
   rig.lose_all(2, true);
   ASSERT_TRUE(rig.order(order::Recover{}));
   rig.world.run_for(15s);
-  const results::Answer summary = rig.ask("c1", {.start = rig_start, .end = rig_start + 240, .step = 0});
+  const results::Answer summary = rig.ask("c1", {.start = rig_start, .end = rig_start + 300, .step = 0});
   EXPECT_EQ(std::ranges::count(summary.rows, results::Segment::wan, &results::Row::segment), 6);
   EXPECT_THAT(summary.unavailable, testing::ElementsAre(HasSubstr("has lost the results")));
   EXPECT_THAT(rig.status("c1").problems, Contains(HasSubstr("some minutes or hours of 1 shards")));

@@ -22,7 +22,8 @@ Nanos CommitTiming::wait_for(Nanos age, Nanos now) {
     age_of_the_slowest_ = step * age_step;
     for (uint32_t& count : counts_) count /= 2;
   }
-  ++counts_[std::clamp<ptrdiff_t>(age / age_step, 0, std::ssize(counts_) - 1)];
+  // One that is older still is held up by something of its own, and is no reason for the others to wait.
+  if (age / age_step < std::ssize(counts_)) ++counts_[std::max<ptrdiff_t>(age / age_step, 0)];
   return std::clamp(age_of_the_slowest_ - age, 0ns, longest_wait);
 }
 

@@ -18,7 +18,7 @@ class CommitTiming {
   [[nodiscard]] Nanos wait_for(Nanos age, Nanos now);
 
  private:
-  std::array<uint32_t, 200> counts_{};  // Of recent verdicts, by age.
+  std::array<uint32_t, 150> counts_{};  // Of recent verdicts, by age.
   Nanos age_of_the_slowest_{};
   Nanos weighed_at_{};
 };

@@ -21,7 +21,6 @@ struct Finding {
   Question question;
   match::SegmentSet settled = 0;
   std::array<VerdictPtr, 2> verdicts;  ///< Null where there is no row and nothing to commit.
-  bool reads_wide = false;             ///< It waits for input beyond the usual reach.
   std::array<std::string, 2> clock_blame;
   size_t bytes = 0;
   std::vector<config::ProbeId> unreviewed;  ///< It waits for their reviews,

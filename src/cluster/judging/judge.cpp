@@ -73,27 +73,70 @@ bool has_gaps_in_reach(const Docket& docket, const Question& question) {
   });
 }
 
-}  // namespace
-
-void Bin::add(const match::Verdict* verdict) {
-  const std::scoped_lock lock(mutex_);
-  verdicts_.emplace_back(verdict);
+/// Calls `visit` with each of the probe's batches among `slots`, until that returns false.
+bool for_each_batch(const std::pair<config::ProbeId, Usable>& probe, const RangeSet& slots, auto visit) {
+  for (const auto& [incarnation, held] : probe.second.runs) {
+    const RangeSet wanted = held & slots;
+    for (const SlotRange range : wanted) {
+      for (Slot slot = range.begin; slot < range.end; ++slot) {
+        if (!visit(store::BatchId{probe.first, slot, incarnation})) return false;
+      }
+    }
+  }
+  return true;
 }
 
-void Bin::empty_out() {
-  decltype(verdicts_) taken;
-  const std::scoped_lock lock(mutex_);
-  taken.swap(verdicts_);
+std::optional<store::Part> load_part(store::InputStore& store, Shard shard, const store::BatchId& id,
+                                     Findings& findings) {
+  auto part = store.load(id, only(shard));
+  if (!part) spdlog::warn("cannot read saved input: {}", part.error().message);
+  findings.damaged |= !part;
+  if (!part || part->shards == 0) {
+    findings.missing.push_back(store::holding_of(id, only(shard)));
+    return std::nullopt;
+  }
+  findings.bytes_read += part->bytes();
+  return std::move(*part);
+}
+
+/// Removes the slots that the docket has, and that the matcher thus lacks only because they could not be read. Returns
+/// whether there were any.
+bool remove_unreadable(AwaitedSlots& awaited, const Docket& docket) {
+  const auto has_come = [&](const auto& one) {
+    return std::ranges::any_of(docket.input, [&](const auto& site) {
+      return std::ranges::any_of(site.second->probes, [&](const auto& probe) {
+        return probe.first == one.first && probe.second.covered.contains(one.second);
+      });
+    });
+  };
+  return std::erase_if(awaited, has_come) > 0;
+}
+
+}  // namespace
+
+Findings skim(store::InputStore& store, Shard shard, std::span<const Skim> skims, Shelf& shelf,
+              const IsTimeUp& is_time_up) {
+  Findings findings;
+  for (const Skim& one : skims) {
+    const auto read = [&](const store::BatchId& id) {
+      if (const std::optional<store::Part> part = load_part(store, shard, id, findings)) {
+        findings.contents.note(*one.input->timeline, one.site, one.position, *part);
+        if (one.has_lanes_to_judge || !part->slices.empty()) shelf.put(id, *part);
+      }
+      return !is_time_up();
+    };
+    if (!for_each_batch(one.input->probes[one.position], one.slots, read)) break;
+  }
+  return findings;
 }
 
 void Judge::prepare(const Docket& docket) {
   const bool is_same_era = std::exchange(version_, docket.era.version) == docket.era.version;
-  most_read_bytes_ = docket.most_read_bytes;
   era_slots_ = {first_slot_of(docket.era.seconds.begin), first_slot_of(docket.era.seconds.end)};
   if (!docket.input.empty()) timeline_ = docket.input.begin()->second->timeline;
   if (!is_same_era || network_ != docket.era.network)
     return start_afresh(docket, std::bind_front(&Judge::reread, this));
-  matcher_->consult(docket.reviews, docket.open_review);
+  matcher_->consult(docket.reviews, match::OpenReview::await);
   for (const auto& [site, input] : docket.input) {
     for (const auto& [probe, usable] : input->probes) update_gaps(probe, usable);
   }
@@ -104,10 +147,11 @@ void Judge::start_afresh(const Docket& docket, match::Reread reread) {
   loaded_.clear();
   gaps_.clear();
   superseded_.clear();
+  forgotten_before_ = earliest_slot;
   prepare(docket);
 }
 
-SharedBytes Judge::reread(const batch::Header& header, config::SiteId peer, batch::Direction direction) {
+SharedBytes Judge::reread(const batch::Header& header, batch::Peer peer, batch::Direction direction) {
   const auto [part, is_new] = reread_.try_emplace({header.probe, header.slot, header.incarnation});
   if (is_new) part->second = store_.load(part->first, only(shard_)).value_or(store::Part());
   for (const batch::EncodedSlice& slice : part->second.slices) {
@@ -117,25 +161,17 @@ SharedBytes Judge::reread(const batch::Header& header, config::SiteId peer, batc
   return {};
 }
 
-void Judge::read(const std::pair<config::ProbeId, Usable>& probe, const RangeSet& slots, Findings& findings,
-                 auto take) {
-  for (const auto& [incarnation, held] : probe.second.runs) {
-    const RangeSet wanted = held & slots;
-    for (const SlotRange range : wanted) {
-      for (Slot slot = range.begin; slot < range.end && findings.bytes_read <= most_read_bytes_; ++slot) {
-        const store::BatchId id{probe.first, slot, incarnation};
-        const auto part = store_.load(id, only(shard_));
-        if (!part) spdlog::warn("cannot read saved input: {}", part.error().message);
-        findings.damaged |= !part;
-        if (!part || part->shards == 0) {
-          findings.missing.push_back(store::holding_of(id, only(shard_)));
-          continue;
-        }
-        findings.bytes_read += part->bytes();
-        take(*part);
-      }
-    }
-  }
+std::optional<store::Part> Judge::fetch(const store::BatchId& id, config::SiteId site, uint32_t position,
+                                        Findings& findings) {
+  if (!seat_) return load_part(store_, shard_, id, findings);
+  const auto from_the_shelf = [&] { return seat_->shelf->take(id, seat_->lane, seat_->leaves_slices); };
+  if (std::optional<store::Part> share = from_the_shelf()) return share;
+  const std::optional<store::Part> part = load_part(store_, shard_, id, findings);
+  if (!part) return std::nullopt;
+  findings.contents.note(*timeline_, site, position, *part);
+  seat_->shelf->put(id, *part);
+  std::optional<store::Part> share = from_the_shelf();
+  return share ? share : share_of(*part, seat_->lane);
 }
 
 void Judge::add(const store::Part& part) {
@@ -147,39 +183,31 @@ void Judge::add(const store::Part& part) {
   loaded_[header->probe].add(header->slot);
 }
 
-void Judge::skim(const Docket& docket, Slot kept_from, Findings& findings) {
-  for (const Skim& skim : docket.skims) {
-    if (timeline_ != skim.input->timeline) timeline_ = skim.input->timeline;
-    read(skim.input->probes[skim.position], skim.slots, findings, [&](const store::Part& part) {
-      findings.contents.note(*timeline_, skim.site, skim.position, part);
-      const batch::Header& header = *part.header;
-      if ((skim.has_lanes_to_judge || !part.slices.empty()) && header.slot >= kept_from &&
-          !loaded_[header.probe].contains(header.slot))
-        add(part);
-    });
-  }
-}
-
-Findings Judge::skim(const Docket& docket) {
-  most_read_bytes_ = docket.most_read_bytes;
-  Findings findings;
-  skim(docket, latest_slot, findings);
-  return findings;
-}
-
-Findings Judge::hear_live(const Docket& docket) {
-  // Skims go with any era, and must not cost the matcher what it holds.
-  if (!matcher_ || !docket.questions.empty()) prepare(docket);
-  Findings findings;
-  skim(docket, forgotten_before_, findings);
-  for (const Question& question : docket.questions) findings.findings.push_back(answer(docket, question, findings));
-  return findings;
-}
-
-Findings Judge::hear(const Docket& docket, size_t budget_bytes, size_t most_seconds) {
-  // Going back would leave the later input in memory.
-  if (docket.era.reach(docket.questions.front().second, Reach::usual).begin < forgotten_before_) network_ = nullptr;
+Findings Judge::work(const Docket& docket, const IsTimeUp& is_time_up) {
   prepare(docket);
+  must_stop_reading_ = [&](const Findings& so_far) {
+    return !docket.kept_from && so_far.bytes_read > 0 && is_time_up();
+  };
+  Findings findings;
+  Second kept = docket.kept_from.value_or(latest_slot);
+  Second next = docket.questions.front().second;
+  for (const Question& question : docket.questions) {
+    next = question.second;
+    if (!findings.findings.empty() && is_time_up()) break;
+    keep_from(docket.era, std::min(kept, next));
+    if (!answer(docket, question, findings)) break;
+    if (docket.kept_from && findings.findings.back().settled != question.wanted) kept = std::min(kept, next);
+    // A second that was only scouted may be scouted further.
+    next += question.wanted != 0 ? 1 : 0;
+  }
+  keep_from(docket.era, std::min(kept, next));
+  must_stop_reading_ = nullptr;
+  return findings;
+}
+
+Findings Judge::hear(const Docket& docket, size_t budget_bytes) {
+  prepare(docket);
+  must_stop_reading_ = [most = docket.most_read_bytes](const Findings& so_far) { return so_far.bytes_read > most; };
   Findings findings;
   size_t found_bytes = 0;
   size_t reading_budget = budget_bytes;
@@ -188,19 +216,20 @@ Findings Judge::hear(const Docket& docket, size_t budget_bytes, size_t most_seco
   for (const Question& question : docket.questions) {
     if (question.second != second) {
       if (second == first) reading_budget = std::max(budget_bytes, 2 * findings.bytes_read);
-      if (findings.bytes_read > reading_budget || found_bytes > budget_bytes || --most_seconds == 0) break;
+      if (findings.bytes_read > reading_budget || found_bytes > budget_bytes) break;
       second = question.second;
     }
-    forget_before(docket.era.reach(second, Reach::usual).begin);
-    Finding finding = answer(docket, question, findings);
-    if (findings.bytes_read > most_read_bytes_) break;
-    found_bytes += findings.findings.emplace_back(std::move(finding)).bytes;
+    keep_from(docket.era, second);
+    if (!answer(docket, question, findings)) break;
+    found_bytes += findings.findings.back().bytes;
   }
   return findings;
 }
 
-void Judge::forget_before(Slot slot) {
-  if (std::exchange(forgotten_before_, slot) == slot || !matcher_) return;
+void Judge::keep_from(const Era& era, Second second) {
+  const Slot slot = era.reach(second, Reach::usual).begin;
+  if (std::exchange(forgotten_before_, slot) == slot) return;
+  matcher_->keep_joins_from(second);
   matcher_->forget({earliest_slot, slot});
   for (auto& [probe, slots] : loaded_) slots -= SlotRange{earliest_slot, slot};
   for (auto& [probe, slots] : out_of_touch_) slots -= SlotRange{earliest_slot, slot};
@@ -226,10 +255,14 @@ bool Judge::feed(const Docket& docket, config::Lane lane, auto slots_of, Finding
       const config::ProbeId probe = probes[position].first;
       const RangeSet slots = RangeSet(slots_of(probe)) - loaded_[probe];
       if (slots.empty() || std::ranges::count(network_->site(site)->probes, probe) == 0) continue;
-      read(probes[position], slots, findings, [&](const store::Part& part) {
-        if (docket.scouts) findings.contents.note(*timeline_, site, position, part);
-        add(part);
-        fed = true;
+      for_each_batch(probes[position], slots, [&](const store::BatchId& id) {
+        has_stopped_reading_ |= must_stop_reading_(findings);
+        if (has_stopped_reading_) return false;
+        if (const std::optional<store::Part> part = fetch(id, site, position, findings)) {
+          add(*part);
+          fed = true;
+        }
+        return true;
       });
     }
   }
@@ -250,20 +283,17 @@ void Judge::note_version(const batch::Header& header) {
   if (version < version_) matcher_->supersede(version, wrong_in, readdressed_sites({}, *network_));
 }
 
-auto Judge::with_input(const Docket& docket, const Question& question, auto ask, bool& reads_wide, Findings& findings) {
+auto Judge::with_input(const Docket& docket, const Question& question, auto ask, Findings& findings) {
   const Era& era = docket.era;
   auto outcome = ask();
   // The rest stays on the disk, but for the probes that are asked for: most verdicts that read far back need one stage.
   const auto awaited_of = [&](config::ProbeId probe) {
     const auto awaited = std::ranges::find(outcome.awaited, probe, [](const auto& one) { return one.first; });
     if (awaited == outcome.awaited.end()) return SlotRange{};
-    const SlotRange slots =
-        reaching(era.likely_reach(question.second), awaited->second, era.reach(question.second, Reach::widest));
-    const SlotRange usual = era.reach(question.second, Reach::usual);
-    reads_wide |= slots.begin < usual.begin || slots.end > usual.end;
-    return slots;
+    return reaching(era.likely_reach(question.second), awaited->second, era.reach(question.second, Reach::widest));
   };
-  while (!outcome.awaited.empty() && feed(docket, question.lane, awaited_of, findings)) outcome = ask();
+  while (!outcome.awaited.empty() && feed(docket, question.lane, awaited_of, findings) && !has_stopped_reading_)
+    outcome = ask();
   return outcome;
 }
 
@@ -280,7 +310,8 @@ std::vector<config::ProbeId> Judge::out_of_touch(config::Lane lane, SlotRange sl
 }
 
 std::vector<config::ProbeId> Judge::deferred_to(const Docket& docket, const Question& question) const {
-  if (!docket.defers_to_reviews || question.wanted == 0 || !matcher_->has_traffic(question.lane)) return {};
+  if (!docket.deferrable.contains(question.second) || question.wanted == 0 || !matcher_->has_traffic(question.lane))
+    return {};
   std::vector<config::ProbeId> probes =
       out_of_touch(question.lane, {first_slot_of(question.second), first_slot_of(question.second + 1)});
   std::erase_if(probes, [&](config::ProbeId probe) {
@@ -289,11 +320,16 @@ std::vector<config::ProbeId> Judge::deferred_to(const Docket& docket, const Ques
   return probes;
 }
 
-Finding Judge::answer(const Docket& docket, const Question& question, Findings& findings) {
-  if (question.wanted == 0 && !(docket.scouts && matcher_->has_traffic(question.lane))) return {question};
-  feed(
-      docket, question.lane, [&](config::ProbeId) { return docket.era.likely_reach(question.second); }, findings);
-  if (findings.bytes_read > most_read_bytes_) return {question};
+bool Judge::answer(const Docket& docket, const Question& question, Findings& findings) {
+  const size_t missing_before = findings.missing.size();
+  has_stopped_reading_ = false;
+  SlotRange slots = docket.era.likely_reach(question.second);
+  const Slot likely_end = std::exchange(slots.end, docket.era.reach(question.second, Reach::quiet).end);
+  const auto feed_slots = [&] {
+    feed(
+        docket, question.lane, [&](config::ProbeId) { return slots; }, findings);
+  };
+  feed_slots();
   std::vector<match::TapNotice> notices;
   const auto scout = [&] {
     match::Scouting scouting = matcher_->scout(question.lane, question.second);
@@ -304,47 +340,59 @@ Finding Judge::answer(const Docket& docket, const Question& question, Findings& 
     return matcher_->judge(question.lane, question.second, question.wanted,
                            question.needs_rows ? match::Unsettled::rows : match::Unsettled::nothing);
   };
-  if (bool scouts_wide = false; docket.scouts) with_input(docket, question, scout, scouts_wide, findings);
-  bool reads_wide = false;
-  match::Judgement judgement;
-  judgement.unreviewed = deferred_to(docket, question);
+  Waits waits;
+  if (docket.scouted.contains(question.second) && !has_stopped_reading_)
+    waits.scouts = with_input(docket, question, scout, findings).awaited;
+  match::Judgement judgement{.unreviewed = deferred_to(docket, question)};
   const bool is_deferred = !judgement.unreviewed.empty();
   if (is_deferred) judgement.review_seconds = {question.second, question.second + 1};
-  if (question.wanted != 0 && !is_deferred) judgement = with_input(docket, question, judge, reads_wide, findings);
+  if (question.wanted != 0 && !is_deferred) {
+    slots.end = likely_end;
+    feed_slots();
+    if (!has_stopped_reading_) judgement = with_input(docket, question, judge, findings);
+  }
   reread_.clear();
   if (std::exchange(misled_, false)) {
-    // A matcher that keeps its slices cannot be misled again, and feeding it finds what is missing.
+    // A matcher that keeps its slices cannot be misled again, and feeding it finds what is missing. It is then thrown
+    // away, so it must not stop halfway.
     start_afresh(docket, nullptr);
-    Finding finding = answer(docket, question, findings);
+    auto must_stop_reading = std::exchange(must_stop_reading_, [](const Findings&) { return false; });
+    answer(docket, question, findings);
+    must_stop_reading_ = std::move(must_stop_reading);
     start_afresh(docket, std::bind_front(&Judge::reread, this));
-    return finding;
+    return true;
   }
-  Finding finding{question,
-                  static_cast<match::SegmentSet>(judgement.settled & question.wanted),
-                  {},
-                  reads_wide,
-                  std::move(judgement.clock_blame)};
+  std::ranges::copy(notices, std::back_inserter(findings.notices));
+  if (has_stopped_reading_) return false;
+  waits.verdict = std::exchange(judgement.awaited, {});
+  waits.is_unreadable = findings.missing.size() > missing_before;
+  for (AwaitedSlots* awaited : {&waits.verdict, &waits.scouts})
+    waits.is_unreadable |= remove_unreadable(*awaited, docket);
+  findings.waits.push_back(std::move(waits));
+  findings.findings.emplace_back(finding_of(docket, question, std::move(judgement))).is_deferred = is_deferred;
+  return true;
+}
+
+Finding Judge::finding_of(const Docket& docket, const Question& question, match::Judgement judgement) const {
+  Finding finding{.question = question};
+  if (question.wanted == 0) return finding;
+  finding.settled = judgement.settled & question.wanted;
+  finding.clock_blame = std::move(judgement.clock_blame);
   const match::SegmentSet lost = timeline_ ? timeline_->lost_segments(question.lane, question.second) : 0;
   for (int direction = 0; direction < 2; ++direction) {
     match::Verdict& verdict = judgement.verdicts[direction];
     for (match::SegmentVerdict& segment : verdict.segments) {
       if ((lost & match::segment_bit(direction, segment.segment)) != 0) segment.entries.clear();
     }
-    if (std::ranges::all_of(verdict.segments, [](const auto& segment) { return segment.entries.empty(); })) continue;
-    finding.verdicts[direction] =
-        VerdictPtr(new match::Verdict(std::move(verdict)), [weak = bin_](const match::Verdict* dead) {
-          const std::shared_ptr<Bin> bin = weak.lock();
-          bin ? bin->add(dead) : delete dead;
-        });
+    if (std::ranges::any_of(verdict.segments, [](const auto& segment) { return !segment.entries.empty(); }))
+      finding.verdicts[direction] = std::make_shared<const match::Verdict>(std::move(verdict));
   }
   finding.bytes = memory_of(finding);
-  finding.is_deferred = is_deferred;
-  finding.reads_gaps = finding.settled != 0 && has_gaps_in_reach(docket, question);
+  finding.reads_gaps = has_gaps_in_reach(docket, question);
   finding.unreviewed = std::move(judgement.unreviewed);
   const SlotRange reviewed = finding.review_seconds = judgement.review_seconds;
   const SlotRange read{first_slot_of(reviewed.begin), docket.era.reach(reviewed.end - 1, Reach::widest).end};
   finding.is_in_touch = !finding.unreviewed.empty() && out_of_touch(question.lane, read).empty();
-  std::ranges::copy(notices, std::back_inserter(findings.notices));
   return finding;
 }
 

@@ -17,17 +17,19 @@ class JudgeTest : public testing::Test {
     for (const batch::Batch& batch : lab.batches())
       or_throw(store->append(std::array{store::pack_parcel(batch, all_shards)}));
     const std::array revisions{config::Revision{1, second_of(earliest_slot), lab.network->text}};
-    docket.era = or_throw(NetworkTimeline::draw(revisions, nullptr))->eras().back();
+    timeline = or_throw(NetworkTimeline::draw(revisions, nullptr));
+    docket.era = timeline->eras().back();
     for (const config::Probe& probe : lab.network->probes)
       docket.input[probe.site] =
           std::make_shared<SiteInput>(SiteInput{{{probe.id, {.runs = {{0, match::lab::slots}}}}}});
+    docket.kept_from = latest_slot;
     first = hear(0).findings.at(0);
     for (Second second = 1; second < 7; ++second) hear(second);
   }
 
   Findings hear(Second second) {
     docket.questions = {{.second = match::lab::start + second, .lane = lane, .wanted = match::all_segments}};
-    return judge.hear_live(docket);
+    return judge.work(docket, [] { return false; });
   }
 
   match::lab::Lab lab;
@@ -35,6 +37,7 @@ class JudgeTest : public testing::Test {
   fakes::FakeDisk disk;
   std::unique_ptr<store::InputStore> store = or_throw(store::InputStore::open(disk)).store;
   Judge judge{*store, store::shard_of(lane)};
+  NetworkTimelinePtr timeline;
   Docket docket;
   Finding first;
 };
@@ -83,11 +86,11 @@ TEST_F(JudgeTest, AnswersNothingThatNeedsMoreInputThanItMayRead) {
 
 TEST_F(JudgeTest, ReadsAWindowInPiecesToTheSameVerdict) {
   docket.questions = {first.question};
-  docket.most_read_bytes = 1;
+  docket.kept_from.reset();
   Judge slow(*store, store::shard_of(lane));
   Findings findings;
   int jobs = 0;
-  for (; findings.findings.empty() && jobs < 1000; ++jobs) findings = slow.hear(docket, 1);
+  for (; findings.findings.empty() && jobs < 1000; ++jobs) findings = slow.work(docket, [] { return true; });
   EXPECT_GT(jobs, 10);
   const int direction = first.verdicts[0] ? 0 : 1;
   EXPECT_TRUE(*findings.findings.at(0).verdicts[direction] == *first.verdicts[direction]);
@@ -102,7 +105,7 @@ TEST_F(JudgeTest, OnlyScoutsWhatWasOutOfTouchUntilItsReviewsClose) {
   }
   const auto hear_afresh = [&] { return Judge(*backlog, store::shard_of(lane)).hear(docket, 1).findings.at(0); };
   docket.questions = {first.question};
-  docket.defers_to_reviews = true;
+  docket.deferrable = all_time;
   docket.reviews = std::make_shared<match::Reviews>();
   const Finding deferred = hear_afresh();
   EXPECT_TRUE(deferred.is_deferred);
@@ -112,6 +115,22 @@ TEST_F(JudgeTest, OnlyScoutsWhatWasOutOfTouchUntilItsReviewsClose) {
   for (const config::ProbeId probe : deferred.unreviewed) closed[probe].close(deferred.review_seconds, {});
   docket.reviews = std::make_shared<match::Reviews>(closed);
   EXPECT_EQ(hear_afresh().settled, match::all_segments);
+}
+
+TEST_F(JudgeTest, TwoJudgesOfALaneReadEachBatchOnce) {
+  const auto shelf = std::make_shared<Shelf>();
+  docket.questions = {first.question};
+  docket.input.begin()->second = std::make_shared<SiteInput>(SiteInput{docket.input.begin()->second->probes, timeline});
+  const auto bytes_read_by_a_judge = [&](bool leaves_slices) {
+    const Findings findings =
+        Judge(*store, store::shard_of(lane), {{lane, shelf, leaves_slices}}).work(docket, [] { return false; });
+    EXPECT_EQ(findings.findings.at(0).settled, match::all_segments);
+    return findings.bytes_read;
+  };
+  const size_t bytes = bytes_read_by_a_judge(true);
+  EXPECT_GT(bytes, 0);
+  EXPECT_EQ(bytes_read_by_a_judge(false), 0);
+  EXPECT_EQ(bytes_read_by_a_judge(false), bytes) << "what was taken is freed";
 }
 
 TEST_F(JudgeTest, SettlesNothingOnSlicesThatItCannotReadAgain) {

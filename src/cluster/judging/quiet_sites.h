@@ -2,7 +2,7 @@
 //
 // Such a lane is asleep: it has no state, and is never judged. Each site's batches are skimmed instead. Where they show
 // nothing out of the ordinary (match/quiet.h), the site gains that second, and it is final between any two that have.
-// The agenda wakes a lane that has a slice, or an open second that is odd at one of its ends. A hub's slices
+// A lane wakes when it has a slice, or an open second that is odd at one of its ends. A hub's slices
 // count too. A site waits for them only while it is blind or a clock is loose, or one dead probe would hold up every
 // idle lane.
 #pragma once

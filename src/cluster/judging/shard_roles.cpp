@@ -24,7 +24,7 @@ constexpr Nanos etcd_patience = 1500ms;
 
 }  // namespace
 
-ShardRoles::ShardRoles(const WorkerContext& context, Agreement& agreement, Peers& peers, Chains& chains,
+ShardRoles::ShardRoles(const JudgingContext& context, Agreement& agreement, Peers& peers, Chains& chains,
                        ProbeRuns& probe_runs, const Puller& puller)
     : loop_(context.loop),
       scheduler_(context.scheduler),
@@ -32,14 +32,14 @@ ShardRoles::ShardRoles(const WorkerContext& context, Agreement& agreement, Peers
       peers_(peers),
       chains_(chains),
       disk_trust_(loop_, scheduler_, agreement, peers, context.intake, chains, puller),
-      dispatcher_(context, peers, agreement, chains, probe_runs),
+      judging_(context, peers, agreement, chains, probe_runs),
       loss_mark_(loop_, agreement, peers, context.intake),
       review_(loop_, 5ms, [this] { review(); }) {
   watches_.fill({.fit_at = loop_.steady_now()});
   for (Signal* signal : {&disk_trust_.on_doubt, &peers.on_change}) signal->listen([this] { review_.request(); });
   repeat(loop_, Scheduler::tick_period, [this] {
     scheduler_.tick();
-    dispatcher_.tick();
+    judging_.tick();
     disk_trust_.review();
     review();
   });
@@ -53,7 +53,7 @@ void ShardRoles::review() {
                 .synced = agreement_.synced(),
                 .kept_from = peers_.condition().kept_from};
   disk_trust_.describe(own);
-  dispatcher_.describe(own);
+  judging_.describe(own);
   loss_mark_.describe(own);
   for (Shard shard = 0; shard < shard_count; ++shard) {
     Watch& watch = watches_[shard];
@@ -73,8 +73,8 @@ void ShardRoles::review() {
   }
   peers_.set_condition(own);
   for (Shard shard = 0; shard < shard_count; ++shard) {
-    if (!worker(shard).acting()) watches_[shard].acting_since = now;
-    worker(shard).set_acting(has(own.acting, shard));
+    if (!work(shard).acting()) watches_[shard].acting_since = now;
+    work(shard).set_acting(has(own.acting, shard));
   }
 }
 
@@ -94,7 +94,7 @@ ShardRoles::Others ShardRoles::others_of(Shard shard, const Condition& own) {
     others.postpones |= other_is_fit && has(other.postponing, shard);
     // One that has only just come back may not know yet how much it lacks.
     const bool returning = !peer->is_steady(loop_.steady_now()) && watches_[shard].acting_since < peer->reachable_since;
-    if (returning && fit && worker(shard).acting()) continue;
+    if (returning && fit && work(shard).acting()) continue;
     if ((!passed_self || !fit) && other_is_fit) ++others.ahead;
     if (!passed_self && !fit && has(other.acting & ~other.live, shard)) ++others.ahead;
   }
@@ -103,7 +103,7 @@ ShardRoles::Others ShardRoles::others_of(Shard shard, const Condition& own) {
 
 bool ShardRoles::should_act(Shard shard, const Condition& own) {
   const Others others = others_of(shard, own);
-  const bool acting = worker(shard).acting();
+  const bool acting = work(shard).acting();
   const Nanos now = loop_.steady_now();
   Watch& watch = watches_[shard];
   // With no second disk nothing new can be judged. This is also how things look after a pause.
@@ -129,14 +129,14 @@ bool ShardRoles::proposer_has_stalled(Shard shard, int ahead, bool is_late) {
   const Nanos now = loop_.steady_now();
   if (now < watch.stepping_in_until) return true;
   const uint64_t height = agreement_.records()[shard].head.height;
-  if (std::exchange(watch.height, height) != height || !agreement_.can_commit() || worker(shard).acting()) {
+  if (std::exchange(watch.height, height) != height || !agreement_.can_commit() || work(shard).acting()) {
     watch.quiet_since = now;
     watch.ripe_since.reset();
   }
   if (now - watch.quiet_since < quiet_after || !scheduler_.can_step_in(is_late)) return false;
   if (now - watch.looked_at >= standby_look_period && chains_.is_current(shard)) {
     watch.looked_at = now;
-    watch.ripe_since = worker(shard).has_ripe_seconds() ? std::optional(watch.ripe_since.value_or(now)) : std::nullopt;
+    watch.ripe_since = work(shard).has_ripe_seconds() ? std::optional(watch.ripe_since.value_or(now)) : std::nullopt;
   }
   if (!watch.ripe_since || now - *watch.ripe_since < ahead * step_in_after) return false;
   spdlog::info("stepping in for shard {}, whose complete seconds are not turning final", shard);

@@ -2,7 +2,7 @@
 // both act only waste work, and if none does, one soon steps in.
 #pragma once
 
-#include "cluster/judging/dispatcher.h"
+#include "cluster/judging/judging.h"
 #include "cluster/judging/loss_mark.h"
 #include "cluster/repair/disk_trust.h"
 
@@ -10,12 +10,12 @@ namespace sojourn::cluster {
 
 class ShardRoles {
  public:
-  ShardRoles(const WorkerContext& context, Agreement& agreement, Peers& peers, Chains& chains, ProbeRuns& probe_runs,
+  ShardRoles(const JudgingContext& context, Agreement& agreement, Peers& peers, Chains& chains, ProbeRuns& probe_runs,
              const Puller& puller);
 
-  [[nodiscard]] Worker& worker(Shard shard) { return dispatcher_.worker(shard); }
+  [[nodiscard]] ShardWork& work(Shard shard) { return judging_.work(shard); }
   [[nodiscard]] const Scheduler& scheduler() const { return scheduler_; }
-  [[nodiscard]] Dispatcher& dispatcher() { return dispatcher_; }
+  [[nodiscard]] Judging& judging() { return judging_; }
   [[nodiscard]] DiskTrust& disk_trust() { return disk_trust_; }
   [[nodiscard]] LossMark& loss_mark() { return loss_mark_; }
 
@@ -52,7 +52,7 @@ class ShardRoles {
   Peers& peers_;
   const Chains& chains_;
   DiskTrust disk_trust_;
-  Dispatcher dispatcher_;
+  Judging judging_;
   LossMark loss_mark_;
   std::array<Watch, shard_count> watches_;
   Nanos could_commit_at_{};

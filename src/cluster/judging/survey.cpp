@@ -19,6 +19,14 @@ constexpr Nanos pace_check_period = 100ms;
 
 Slot end_of(const RangeSet& slots) { return slots.empty() ? earliest_slot : slots.hull().end; }
 
+/// Scouts read from a second and a slot before a second until a slot after it. They name any more that they need.
+RangeSet scouted_with(const RangeSet& slots) {
+  RangeSet seconds;
+  for (const SlotRange range : slots)
+    seconds.add({second_of(range.begin - 1), second_of(range.end + slots_per_second) + 1});
+  return seconds;
+}
+
 }  // namespace
 
 RangeSet seconds_with(const RangeSet& slots) {
@@ -31,7 +39,7 @@ Outline::Outline(const NetworkTimeline& timeline, config::SiteId site, SiteInput
     : input(std::move(its_input)),
       added(std::move(new_slots)),
       changed(timeline.readers(added, Reach::usual)),
-      changed_widely(timeline.readers(added, Reach::widest)),
+      changed_for_scouts(scouted_with(added)),
       filled(seconds_with(added)) {
   RangeSet known;
   RangeSet replayed_slots;

@@ -31,7 +31,7 @@ struct Outline {
   // Since the outline before.
   RangeSet added;    ///< Slots.
   RangeSet changed;  ///< Seconds with new input in their usual reach.
-  RangeSet changed_widely;
+  RangeSet changed_for_scouts;
   RangeSet filled;  ///< Seconds with new input of their own.
 
  private:

@@ -1,5 +1,7 @@
 // A leak that only a slow collector can find gives no loss on the tap's other lanes.
 #include <gtest/gtest.h>
+#include <spdlog/sinks/base_sink.h>
+#include <spdlog/spdlog.h>
 
 #include "batch/link/report_client.h"
 #include "cluster/rig_test.h"
@@ -11,7 +13,13 @@ namespace {
 /// it lacks from s0, though the lane of s0 and s1 cannot show it.
 class LateScouts : public testing::TestWithParam<const char*> {
  protected:
-  LateScouts() {
+  explicit LateScouts(int collectors = 3, MemoryGauge* gauge = nullptr)
+      : quick(GetParam() == std::string("c1") && collectors > 1 ? "c2" : "c1"), rig(1, collectors, 3) {
+    if (gauge != nullptr) {
+      rig.crash(GetParam(), false);
+      rig.servers[GetParam()].gauge = gauge;
+      rig.start(GetParam());
+    }
     rig.all_go_live();
     rig.probes[tap].live = false;
     seal(slot_at(rig.world.now()) - 1);
@@ -97,8 +105,8 @@ class LateScouts : public testing::TestWithParam<const char*> {
   }
 
   const std::string tap = "s1-h";
-  const std::string quick = GetParam() == std::string("c1") ? "c2" : "c1";
-  Rig rig{1, 3, 3};
+  const std::string quick;
+  Rig rig;
   std::optional<batch::ReportClient> link;
   std::vector<batch::Notice> notices;
   Second leaks_from = latest_slot;
@@ -192,6 +200,99 @@ TEST_P(LateScouts, KeepLossesOnTimeThroughAFailover) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, LateScouts, testing::Values("c1", "c2", "c3"));
+
+/// While it lasts, every errand that judges in the shard takes 1.2 s, at whichever collector.
+class Stall {
+ public:
+  Stall(Rig& rig, Shard shard) {
+    spdlog::set_default_logger(std::make_shared<spdlog::logger>("", std::make_shared<Sink>(rig, shard)));
+    spdlog::set_level(spdlog::level::trace);
+  }
+  Stall(Stall&&) = delete;
+  ~Stall() { spdlog::set_default_logger(usual_); }
+
+ private:
+  struct Sink final : spdlog::sinks::base_sink<std::mutex> {
+    Sink(Rig& rig, Shard shard) : rig(rig), line(fmt::format("judging in shard {}", shard)) {}
+
+    void sink_it_(const spdlog::details::log_msg& message) override {
+      if (std::string_view(message.payload.data(), message.payload.size()) != line) return;
+      for (const auto& [name, server] : rig.servers) server.host->take_time(1200ms);
+    }
+    void flush_() override {}
+
+    Rig& rig;
+    std::string line;
+  };
+
+  std::shared_ptr<spdlog::logger> usual_ = spdlog::default_logger();
+};
+
+/// One collector has all three lanes, in three shards.
+class OneCollectorsScouts : public LateScouts {
+ protected:
+  OneCollectorsScouts() : LateScouts(1) {}
+
+  /// By path, the longest that a second takes to turn final in the coming time.
+  std::map<std::string, Nanos> worst_times(Nanos time) {
+    std::map<std::string, Nanos> worst;
+    const auto note = [&](const std::vector<std::shared_ptr<const match::Verdict>>& verdicts) {
+      for (const auto& verdict : verdicts) {
+        Nanos& longest = worst[verdict->src_site + verdict->dst_site];
+        longest = std::max(longest, rig.world.now() - std::chrono::seconds(verdict->time + 1));
+      }
+    };
+    rig.servers["c1"].collector->watch_commits({.on_own_commit = note});
+    rig.world.run_for(time);
+    rig.servers["c1"].collector->watch_commits({});
+    return worst;
+  }
+
+  const Shard shard_of_the_leak = store::shard_of(config::Lane::between(config::id_of("s1"), config::id_of("s2")));
+};
+
+TEST_P(OneCollectorsScouts, LeaveTheOtherShardsAsInCalmWhileOneShardsVerdictsStall) {
+  const auto calm = worst_times(30s);
+  const Stall stall(rig, shard_of_the_leak);
+  // The first errand that stalls comes as a surprise, and holds up the others of its job.
+  rig.world.run_for(3s);
+  notices.clear();
+  const auto stalled = worst_times(30s);
+  for (const char* path : {"s0s1", "s1s0", "s0s2", "s2s0"})
+    EXPECT_LT((stalled.at(path) - calm.at(path)) / 1ms, 100) << path;
+  EXPECT_GT((stalled.at("s1s2") - calm.at("s1s2")) / 1ms, 1000);
+  EXPECT_TRUE(notices.empty()) << "no probe is told of late scouts";
+}
+
+TEST_P(OneCollectorsScouts, FindALeakInTimeOnALaneWhoseVerdictsStall) {
+  const Stall stall(rig, shard_of_the_leak);
+  rig.world.run_for(10s);
+  notices.clear();
+  leaks_from = rig.now() + 1;
+  ASSERT_TRUE(rig.world.run_until([&] { return !notices.empty(); }, 5s));
+  EXPECT_EQ(notices[0].kind, batch::Notice::Kind::seems_to_miss);
+  EXPECT_LT((rig.world.now() - std::chrono::seconds(leaks_from)) / 1ms, 1200);
+}
+
+INSTANTIATE_TEST_SUITE_P(, OneCollectorsScouts, testing::Values("c1"));
+
+class ScoutsWithoutMemory : public LateScouts {
+ protected:
+  ScoutsWithoutMemory() : LateScouts(1, &gauge) {}
+
+  static inline FullMemory gauge;
+};
+
+TEST_P(ScoutsWithoutMemory, FindALeakInTimeWhileRowsStayOnTime) {
+  ASSERT_GT(rig.servers["c1"].collector->self().shards_without_memory, 1);
+  notices.clear();
+  rig.worst_time_to_final = 0s;
+  EXPECT_FALSE(rig.world.run_until([&] { return !notices.empty(); }, 10s)) << "they are not late";
+  EXPECT_LT(rig.worst_time_to_final / 1ms, 3000);
+  EXPECT_EQ(lost_in_a_leak(2ms, 0s), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(, ScoutsWithoutMemory, testing::Values("c1"));
 
 }  // namespace
 }  // namespace sojourn::cluster

@@ -10,7 +10,7 @@ constexpr size_t most_orders_at_once = 24;
 constexpr Nanos quick_reply = 3s;
 
 /// Kept alive by its pending time-out.
-struct Errand {
+struct OrderErrand {
   Loop& loop;
   Transport& transport;
   std::vector<Member> collectors;
@@ -19,7 +19,7 @@ struct Errand {
   std::function<void(const std::string&)> progress;
   std::function<void(Result<std::string>)> done;
 
-  std::weak_ptr<Errand> itself;
+  std::weak_ptr<OrderErrand> itself;
   Nanos deadline{};
   size_t next = 0;
   size_t distrusted = 0;
@@ -111,8 +111,8 @@ void give_more(const std::shared_ptr<Round>& round) {
 
 void give_order(Loop& loop, Transport& transport, std::vector<Member> collectors, const Order& order, Nanos patience,
                 std::function<void(const std::string&)> progress, std::function<void(Result<std::string>)> done) {
-  const auto errand = std::make_shared<Errand>(
-      Errand{loop, transport, std::move(collectors), order, patience, std::move(progress), std::move(done)});
+  const auto errand = std::make_shared<OrderErrand>(
+      OrderErrand{loop, transport, std::move(collectors), order, patience, std::move(progress), std::move(done)});
   errand->itself = errand;
   errand->deadline = loop.steady_now() + patience;
   errand->ask();

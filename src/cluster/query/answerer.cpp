@@ -133,7 +133,7 @@ Answerer::Answerer(Loop& loop, Scheduler& scheduler, const Agreement& agreement,
       archive_(archive),
       judging_budget_(scheduler.budget().query_input()),
       serve_(loop, 0ns, [this] { serve(); }) {
-  for (Signal* signal : {&chains.on_advance, &roles.dispatcher().on_rows()}) {
+  for (Signal* signal : {&chains.on_advance, &roles.judging().on_rows()}) {
     signal->listen([this] {
       if (!waiting_.empty()) serve_.request();
     });
@@ -248,7 +248,7 @@ void Answerer::serve() {
     bool lacks_rows = false;
     if (!waiting.request.stored_only) {
       const results::Query query = provisional_part(waiting.request.query);
-      for (const Shard shard : each(asked)) lacks_rows |= roles_.worker(shard).prepare(query);
+      for (const Shard shard : each(asked)) lacks_rows |= roles_.work(shard).prepare(query);
     }
     const bool is_due = (shards == asked && !lacks_rows) || now - waiting.since > patience(waiting, asked & ~shards);
     if (waiting.pulse ? now > waiting.pulse->wanted_until.load() : now - waiting.since > longest_queueing) {
@@ -267,7 +267,7 @@ Provisional Answerer::collect(const ShardQuery& request, ShardSet shards) {
   if (request.stored_only) return provisional;
 
   const results::Query query = provisional_part(request.query);
-  for (const Shard shard : each(shards)) roles_.worker(shard).collect(query, provisional);
+  for (const Shard shard : each(shards)) roles_.work(shard).collect(query, provisional);
   ShardSet unsure = shards & ~peers_.condition().acting & ~peers_.condition().able;
   // A collector that is out of reach may already show losses up to the level that all have saved.
   const SlotRange contested{std::max(losses_before, query.start),

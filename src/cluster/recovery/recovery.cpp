@@ -53,7 +53,8 @@ std::string describe(const Peer& peer) {
   return peer.problem.empty() ? peer.name : fmt::format("{} ({})", peer.name, peer.problem);
 }
 
-std::string describe(std::span<const Bridge> bridges, const NetworkTimeline& timeline) {
+/// `unkept` is the time beyond the blocks that survived, if etcd does not say what the others had.
+std::string describe(std::span<const Bridge> bridges, const NetworkTimeline& timeline, SlotRange unkept) {
   constexpr size_t most_named = 12;
   RangeSet seconds;
   std::vector<std::string> lanes;
@@ -61,7 +62,8 @@ std::string describe(std::span<const Bridge> bridges, const NetworkTimeline& tim
   for (const Bridge& bridge : bridges) {
     // What was final is not known where a probe has yet to be heard, so all of that time may be gone.
     RangeSet gone = bridge.seconds;
-    for (const LaneLife& lane : timeline.lanes(bridge.block.header.shard)) gone |= awaiting_floors(timeline, lane);
+    for (const LaneLife& lane : timeline.lanes(bridge.block.header.shard))
+      gone |= awaiting_floors(timeline, lane) | (timeline.below_floors(lane.lane).unkept & lane.seconds & unkept);
     if (gone.empty()) continue;
     seconds |= gone;
     has_unlisted |= timeline.lanes(bridge.block.header.shard).empty();
@@ -655,7 +657,12 @@ void Recovery::commit(const AttemptPtr& attempt, const std::vector<Bridge>& brid
     std::ranges::copy_if(bridges, std::back_inserter(committed),
                          [&](const Bridge& bridge) { return has(*won, bridge.block.header.shard); });
     has_written_off_ |= !committed.empty();
-    if (!committed.empty()) spdlog::error(deeds_.emplace_back(describe(committed, *the_.agreement.timeline())));
+    if (!committed.empty()) {
+      const std::vector<LostTime>& lost = the_.agreement.charter().lost;
+      const bool skips = !lost.empty() && is_skip(committed.front().block.header.parent);
+      const SlotRange unkept = skips ? SlotRange{lost.back().kept_until, lost.back().seconds.end} : SlotRange();
+      spdlog::error(deeds_.emplace_back(describe(committed, *the_.agreement.timeline(), unkept)));
+    }
     // The next attempt finds what is left, if anything is.
     attempt->reply({Kind::under_way, "Writing off what no collector holds."});
   });

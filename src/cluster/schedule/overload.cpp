@@ -37,7 +37,6 @@ constexpr double roomy_use = 0.45;
 /// Much of the work does not grow with the records, so after longer one is tried at a higher use.
 constexpr int calm_before_trying = 20;
 constexpr double most_use_for_trying = 0.85;
-constexpr int calm_before_backlog = 15;
 /// A step back would take the time that the seconds which were given up need. A longer backlog has another cause.
 constexpr int time_to_catch_up = 120;
 /// A step back that is taken again within this time was too early.
@@ -122,12 +121,6 @@ Shortage Overload::lasting_shortage() const {
     return Shortage::matching;
   return lasts([](const Reading& reading) { return 1.0 * reading.save_time / far_save_time; }) ? Shortage::saving
                                                                                                : Shortage::none;
-}
-
-bool Overload::is_acute(bool backlog_is_harmless) const {
-  // With so much time to spare, a job of the backlog does live work no harm.
-  if (calm_seconds_ >= calm_before_relaxing / 2 && (backlog_is_harmless || use_ < roomy_use)) return false;
-  return !relaxed_from_ && thinning_.steps > 0 && calm_seconds_ < calm_before_backlog && since_step_ < trial;
 }
 
 bool Overload::has_room() const {

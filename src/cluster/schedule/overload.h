@@ -31,9 +31,6 @@ class Overload {
 
   [[nodiscard]] batch::Thinning thinning() const { return thinning_; }
   [[nodiscard]] Shortage shortage() const { return shortage_; }
-  /// Live work has yet to show that it fits after the last step. That ends after some minutes in any case.
-  /// It takes less proof if no job of the backlog can hold live work up for long.
-  [[nodiscard]] bool is_acute(bool backlog_is_harmless) const;
 
  private:
   /// Overloaded collectors keep losing sight of each other, so only one in so many seconds is an excuse.

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include <numeric>
+#include <algorithm>
 
 namespace sojourn::cluster {
 namespace {
@@ -43,23 +43,14 @@ constexpr Nanos slow_page = 150ms;
 /// One who reads all of history must not stop the backlog.
 constexpr Nanos longest_wait_for_streams = 1s;
 
-/// Each holds one shard's window of input in memory. Four were a sixth quicker, for 80 MiB more.
-constexpr size_t most_backlog_runs = 2;
-/// With the loss wait and a commit, a second that is this far behind is final after about 8 s.
-constexpr Second most_safe_lag = 4;
-/// A scout that waits for two of these comes too late (journal/late-scouts.md).
-constexpr Nanos slow_live_job = 400ms;
-constexpr Nanos slow_live_jobs_last = 5s;
-constexpr Nanos long_job = 2s;
-constexpr Nanos long_jobs_last = 30s;
-
 // These are marks, for bytes_at(). What lies above them all is for what has started and cannot be stopped.
 constexpr size_t whole_budget = 1024;
 /// By Work.
-constexpr std::array<size_t, 6> ceilings{930, 920, 910, 880, 870, 860};
+constexpr std::array<size_t, 6> ceilings{930, 930, 880, 910, 870, 860};
 /// Above the first, joins are dropped down to the second, which leaves every kind of work some room.
 constexpr size_t most_kept = 890;
 constexpr size_t most_after_dropping = 850;
+constexpr size_t most_before_thinning = 920;
 /// Above this the allocator keeps no freed pages, which costs page faults.
 constexpr size_t most_with_spare_pages = 840;
 constexpr size_t most_after_taking_back = 800;
@@ -114,10 +105,9 @@ void Scheduler::tick() {
 
 void Scheduler::note_matching(int late_shards, Second lag, bool has_backlog) {
   has_backlog_ = has_backlog;
-  is_late_ = late_shards > 0;
   lag_ = lag;
   worst_lag_ = std::max(worst_lag_, lag);
-  if (!is_late_) return;
+  if (late_shards == 0) return;
   note_strain(fmt::format("live seconds are waiting in {} shards", late_shards));
   short_of_time_until_ = now() + calm_before_saving;
   trio_late_until_ = now() + strain_lasts;
@@ -178,10 +168,11 @@ void Scheduler::watch_memory() {
         if (in_use <= bytes_at(most_kept, budget())) return;
         made_room_at_ = now();
         free_scratch();
-        const size_t dropped = make_room(in_use - bytes_at(most_after_dropping, budget()));
+        const size_t dropped =
+            saving() == Saving::joins ? make_room(in_use - bytes_at(most_after_dropping, budget())) : 0;
         // No reader and no backlog may cost the probes their samples.
         lacked_memory_ |= is_large(largest_join_bytes_) &&
-                          in_use > memory_ceiling(Work::receipts, budget()) + dropped + bytes_promised_to_queries();
+                          in_use > bytes_at(most_before_thinning, budget()) + dropped + bytes_promised_to_queries();
       });
 }
 
@@ -214,10 +205,15 @@ bool Scheduler::has_lasting_room_for(size_t bytes) const {
 
 void Scheduler::weigh_overload() {
   const Nanos period = now() - std::exchange(weighed_at_, now());
-  const double threads_in_use = share(std::reduce(line_times_.begin(), line_times_.end()), period);
-  if (threads_in_use > most_use_for_turns * static_cast<double>(matching_threads())) busy_until_ = now() + use_settles;
+  Nanos all_lines{};
   Nanos matching_time = all_threads_live_.take(now());
-  for (const Nanos time : std::exchange(line_times_, {})) matching_time = std::max(matching_time, time);
+  for (const auto& [line, time] : std::exchange(line_times_, {})) {
+    all_lines += time;
+    matching_time = std::max(matching_time, time);
+  }
+  const Nanos each_thread = all_lines / static_cast<int64_t>(matching_threads());
+  if (share(each_thread, period) > most_use_for_turns) busy_until_ = now() + use_settles;
+  matching_time = std::max(matching_time, each_thread);
   if (std::exchange(unbroken_live_jobs_, live_jobs_) > 0) matching_time = std::max(matching_time, period);
   const double loop_use = static_cast<double>(std::exchange(delayed_ticks_, 0)) / std::exchange(ticks_, 0);
   Overload::Reading reading{std::exchange(worst_lag_, 0), std::exchange(quickest_save_, {}).value_or(0ns),
@@ -243,65 +239,42 @@ void Scheduler::weigh_overload() {
 
 /// Its pages are read on threads of their own, but on the same cores, of which the loop needs one.
 bool Scheduler::stream_needs_the_threads() const {
-  return now() < stream_slow_until_ && jobs_ + std::max<size_t>(streams_, 1) + 1 >= resources_.matching_threads;
+  return now() < stream_slow_until_ && free_threads() <= std::max<size_t>(streams_, 1) + 1;
+}
+
+size_t Scheduler::free_threads() const {
+  const size_t taken = live_jobs_ + backlog_jobs_ - std::min<size_t>(scout_jobs_, 1);
+  return matching_threads() - std::min(matching_threads(), taken);
 }
 
 bool Scheduler::has_thread_for(Work work) const {
-  if (work == Work::backlog && streams_ > 0 && stream_needs_the_threads() &&
-      now() - backlog_job_began_ < longest_wait_for_streams)
-    return false;
-  return work == Work::live ? jobs_ < resources_.matching_threads : has_spare_thread();
-}
-
-bool Scheduler::can_delay_live_work() const { return is_late_ && lag_ <= most_safe_lag && has_thread_for(Work::live); }
-
-/// Its jobs are brief, or cannot fill the threads.
-bool Scheduler::is_backlog_harmless() const {
-  return now() >= jobs_long_until_ || resources_.matching_threads > 2 * most_backlog_runs;
-}
-
-bool Scheduler::owes_the_backlog_a_job() const {
-  // A lag that the backlog alone keeps up must not pass for an overload.
-  const bool costs_no_samples = lag_ < lag_that_thins_the_trickle || overload_.thinning().steps > 0;
-  return can_delay_live_work() && is_backlog_harmless() && jobs_ == live_jobs_ && now() >= backlog_rested_at_ &&
-         costs_no_samples;
-}
-
-bool Scheduler::keeps_a_thread_for_the_backlog() const {
-  return resources_.matching_threads > 2 && jobs_ == live_jobs_ && has_thread_for(Work::backlog);
-}
-
-bool Scheduler::expects_long_jobs() const {
-  return now() < jobs_long_until_ || std::max(overload_.thinning(), others_.thinning).steps > 0;
+  if (work == Work::scouts && scout_jobs_ == 0) return true;
+  if (work != Work::backlog) return free_threads() > 0;
+  if (streams_ > 0 && stream_needs_the_threads() && now() - backlog_job_began_ < longest_wait_for_streams) return false;
+  return free_threads() > 0 && (backlog_jobs_ == 0 || has_bytes_for(work));
 }
 
 /// Readers who had the backlog's seconds judged again and again would leave it no time to make them final.
 bool Scheduler::matches_for_queries() const {
-  return !is_thrifty() && !gives_way(Work::queries) &&
+  return !is_strained() && !gives_way(Work::queries) &&
          (now() - backlog_job_began_ >= strain_lasts || now() >= busy_until_);
 }
 
-size_t Scheduler::backlog_runs() const {
-  // Its seconds were sampled in full, and one long job of them can put live work behind again.
-  if (overload_.is_acute(is_backlog_harmless())) return is_backlog_harmless() ? 1 : 0;
-  return has_bytes_for(Work::backlog) ? std::min(most_backlog_runs, (resources_.matching_threads + 1) / 2) : 1;
-}
-
 void Scheduler::begin_job(Work work) {
-  ++jobs_;
-  if (work == Work::backlog) backlog_job_began_ = now();
-  if (work == Work::live) all_threads_live_.set(++live_jobs_ >= resources_.matching_threads, now());
+  if (work == Work::backlog) {
+    ++backlog_jobs_;
+    backlog_job_began_ = now();
+    return;
+  }
+  scout_jobs_ += work == Work::scouts ? 1 : 0;
+  all_threads_live_.set(++live_jobs_ >= matching_threads(), now());
 }
 
-void Scheduler::end_job(Work work, size_t line, Nanos took) {
-  --jobs_;
-  if (took > long_job) jobs_long_until_ = now() + long_jobs_last;
-  if (work != Work::live) return void(backlog_rested_at_ = now() + took);
-  if (took > slow_live_job) live_jobs_slow_until_ = now() + slow_live_jobs_last;
-  --live_jobs_;
+void Scheduler::end_job(Work work, uint64_t line, Nanos took) {
+  if (work == Work::backlog) return void(--backlog_jobs_);
+  scout_jobs_ -= work == Work::scouts ? 1 : 0;
+  all_threads_live_.set(--live_jobs_ >= matching_threads(), now());
   if (unbroken_live_jobs_ > (took >= now() - weighed_at_ ? 0 : live_jobs_)) --unbroken_live_jobs_;
-  all_threads_live_.set(false, now());
-  line_times_.resize(std::max(line_times_.size(), line + 1));
   line_times_[line] += took;
 }
 
@@ -311,7 +284,7 @@ bool Scheduler::can_take_more() const {
 
 /// In overload a late actor is only slow, and a second would double the work.
 bool Scheduler::can_step_in(bool actor_is_late) const {
-  return !is_thrifty() && !(actor_is_late && overload_.thinning().steps > 0);
+  return !is_strained() && !(actor_is_late && overload_.thinning().steps > 0);
 }
 
 batch::Allowance Scheduler::allowance() const {
@@ -326,7 +299,7 @@ batch::Allowance Scheduler::allowance() const {
 
 bool Scheduler::gives_way(Work work) const {
   // A backlog's reports have a fixed share, and the seconds that wait for them hold far more.
-  if (work > Work::backlog && !has_bytes_for(work)) return true;
+  if (work > Work::stream && !has_bytes_for(work)) return true;
   const bool trio_is_strained = now() < strained_until_ || others_.strained;
   if (work == Work::backlog) return trio_is_strained || now() < saves_slow_until_;
   if (work == Work::repair) return trio_is_strained || stream_needs_the_threads();

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <string>
 
 #include "base/loop.h"
@@ -13,14 +14,14 @@
 
 namespace sojourn::cluster {
 
-/// In order. Each kind gets what those before it leave, and the first three never give way.
+/// The first three share the matching threads, in this order.
 enum class Work : uint8_t {
-  live,      ///< Matching and committing the seconds that can still be on time.
-  receipts,  ///< Saving live reports.
-  stream,    ///< Readers who follow final rows.
-  backlog,   ///< Saving and matching older seconds.
-  repair,    ///< Copying input and history to other collectors, and to backups.
-  queries,   ///< All other readers.
+  scouts,   ///< Searching live input for what other lanes must know within the loss wait.
+  live,     ///< Matching and committing the seconds that can still be on time.
+  backlog,  ///< Saving and matching older seconds.
+  stream,   ///< Readers who follow final rows.
+  repair,   ///< Copying input and history to other collectors, and to backups.
+  queries,  ///< All other readers.
 };
 
 /// Each has places of its own, so that no scan holds up the newest rows.
@@ -67,25 +68,13 @@ class Scheduler {
 
   [[nodiscard]] size_t matching_threads() const { return resources_.matching_threads; }
   [[nodiscard]] bool has_thread_for(Work work) const;
-  /// One that no late second wants.
-  [[nodiscard]] bool has_spare_thread() const { return jobs_ < resources_.matching_threads && !is_late_; }
-  /// Live seconds are late, but would keep their promise if the next thread went to older ones.
-  [[nodiscard]] bool can_delay_live_work() const;
-  /// Whether one job of the backlog is to go ahead of late live seconds.
-  [[nodiscard]] bool owes_the_backlog_a_job() const;
-  /// Whether one is to go ahead of live work while that is not late.
-  [[nodiscard]] bool keeps_a_thread_for_the_backlog() const;
-  /// Whether one could take so long that it should be cut into pieces.
-  [[nodiscard]] bool expects_long_jobs() const;
-  /// One has lately been too slow for scouts to keep time.
-  [[nodiscard]] bool has_slow_live_jobs() const { return now() < live_jobs_slow_until_; }
-  /// How many shards may be part of the way through a run of old seconds.
-  [[nodiscard]] size_t backlog_runs() const;
+  /// Of those for verdicts. Scouts have one more, so that verdicts cannot hold them up.
+  [[nodiscard]] size_t free_threads() const;
   void begin_job(Work work);
   /// `line` numbers the live jobs that can only run one after another.
-  void end_job(Work work, size_t line, Nanos took);
-  /// Whether live work must do without what only makes rows sooner: early tries and provisional rows.
-  [[nodiscard]] bool is_thrifty() const { return now() < strained_until_; }
+  void end_job(Work work, uint64_t line, Nanos took);
+  /// Its loop or some shard is late, or has just been. Provisional rows are then made only when asked for.
+  [[nodiscard]] bool is_strained() const { return now() < strained_until_; }
   /// Whether it has had time to spare for long enough to take a shard off a peer.
   [[nodiscard]] bool can_take_more() const;
   /// Whether it may match a shard beside the replica that acts, which has made nothing final for a while.
@@ -128,7 +117,7 @@ class Scheduler {
   /// Whether joins of this size that were dropped could stay in memory again, with a margin.
   [[nodiscard]] bool has_lasting_room_for(size_t bytes) const;
   [[nodiscard]] bool is_large(size_t join_bytes) const { return join_bytes > budget().bytes / 4; }
-  /// `largest_bytes` are those of the shard whose live joins take the most.
+  /// `largest_bytes` are those of the lane whose live joins take the most.
   void note_joins(uint32_t shards_without_memory, size_t largest_bytes);
   [[nodiscard]] uint32_t shards_without_memory() const { return shards_without_memory_; }
   /// Is to drop joins of about this many bytes. Returns how many it could.
@@ -149,7 +138,6 @@ class Scheduler {
   [[nodiscard]] Nanos now() const { return loop_.steady_now(); }
   void note_strain(const std::string& why);
   [[nodiscard]] bool stream_needs_the_threads() const;
-  [[nodiscard]] bool is_backlog_harmless() const;
   void watch_memory();
   void free_scratch();
   [[nodiscard]] size_t bytes_promised_to_queries() const;
@@ -163,17 +151,14 @@ class Scheduler {
   Nanos full_until_{};
   Nanos trio_late_until_{};
   Nanos quiet_until_{};
-  bool is_late_ = false;
   Second lag_ = 0;
   bool has_backlog_ = false;
-  Nanos jobs_long_until_{};
-  Nanos live_jobs_slow_until_{};
   std::optional<Nanos> saves_slow_since_;  // Every live report since has been slow to save.
   Nanos saves_slow_until_{};
-  size_t jobs_ = 0;
-  size_t live_jobs_ = 0;
+  size_t scout_jobs_ = 0;
+  size_t live_jobs_ = 0;  // With those.
+  size_t backlog_jobs_ = 0;
   Nanos backlog_job_began_{};
-  Nanos backlog_rested_at_{};
   size_t streams_ = 0;
   Nanos stream_slow_until_{};
   std::array<Places, 4> places_{};  // By QueryWeight.
@@ -197,7 +182,7 @@ class Scheduler {
   bool lacked_memory_ = false;
   bool was_without_backlog_ = false;
   BusyTime all_threads_live_;
-  std::vector<Nanos> line_times_;
+  std::map<uint64_t, Nanos> line_times_;
   size_t unbroken_live_jobs_ = 0;  // They have run for all of that time.
   int ticks_ = 0;
   int delayed_ticks_ = 0;

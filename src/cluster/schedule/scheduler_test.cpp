@@ -118,37 +118,26 @@ struct SchedulerTest : testing::Test, MemoryGauge {
   Scheduler scheduler{world.boot({Role::collector, "c1"}), {4, {}, this}};
 };
 
-TEST_F(SchedulerTest, LateLiveSecondsTakeEveryThreadAndSlowAllButTheStream) {
+TEST_F(SchedulerTest, LateLiveSecondsSlowAllButTheStreamAndMatching) {
   scheduler.note_matching(1, 1);
   scheduler.begin_query(QueryWeight::heavy);
   EXPECT_TRUE(scheduler.has_thread_for(Work::live));
   EXPECT_TRUE(scheduler.has_place_for(Work::stream, QueryWeight::heavy, 0s));
-  EXPECT_FALSE(scheduler.has_thread_for(Work::backlog));
   EXPECT_TRUE(scheduler.allowance().trickles);
   EXPECT_TRUE(scheduler.gives_way(Work::repair));
   EXPECT_FALSE(scheduler.has_place_for(Work::queries, QueryWeight::heavy, 0s));
   EXPECT_TRUE(scheduler.has_place_for(Work::queries, QueryWeight::heavy, 3s));
 }
 
-TEST_F(SchedulerTest, TheBacklogHasHalfAThreadWhileLateLiveSecondsCanStillBeOnTime) {
-  scheduler.note_matching(1, 1);
-  EXPECT_TRUE(scheduler.owes_the_backlog_a_job());
-  scheduler.begin_job(Work::backlog);
-  EXPECT_FALSE(scheduler.owes_the_backlog_a_job());
-  scheduler.end_job(Work::backlog, 0, 200ms);
-  EXPECT_FALSE(scheduler.owes_the_backlog_a_job());
-  run_for(200ms);
-  EXPECT_TRUE(scheduler.owes_the_backlog_a_job());
-
-  while (scheduler.load().thinning.steps == 0) {
-    scheduler.note_matching(1, 3);
-    ASSERT_FALSE(scheduler.owes_the_backlog_a_job()) << "it would cost samples";
-    run_for(1s);
-  }
-  EXPECT_TRUE(scheduler.owes_the_backlog_a_job());
-  EXPECT_EQ(scheduler.backlog_runs(), 1);
-  scheduler.note_matching(1, 5);
-  EXPECT_FALSE(scheduler.owes_the_backlog_a_job());
+TEST_F(SchedulerTest, ScoutsHaveAThreadThatVerdictsCannotTake) {
+  while (scheduler.has_thread_for(Work::live)) scheduler.begin_job(Work::live);
+  EXPECT_FALSE(scheduler.has_thread_for(Work::backlog));
+  ASSERT_TRUE(scheduler.has_thread_for(Work::scouts));
+  scheduler.begin_job(Work::scouts);
+  EXPECT_FALSE(scheduler.has_thread_for(Work::scouts));
+  scheduler.end_job(Work::live, 0, 1ms);
+  EXPECT_TRUE(scheduler.has_thread_for(Work::scouts));
+  EXPECT_TRUE(scheduler.has_thread_for(Work::live));
 }
 
 TEST_F(SchedulerTest, AStreamThatIsCatchingUpGoesBeforeTheBacklogAndRepairsButStopsNeither) {
@@ -249,18 +238,10 @@ TEST_F(SchedulerTest, ALateCollectorPassesItsBudgetAndSaysSoRatherThanSlowLiveWo
   EXPECT_EQ(saving, Saving::none);
   EXPECT_TRUE(scheduler.has_thread_for(Work::live));
   EXPECT_TRUE(scheduler.has_place_for(Work::stream, QueryWeight::path_stream, 0s));
-  EXPECT_EQ(scheduler.backlog_runs(), 1);
+  EXPECT_TRUE(scheduler.has_thread_for(Work::backlog));
+  scheduler.begin_job(Work::backlog);
+  EXPECT_FALSE(scheduler.has_thread_for(Work::backlog)) << "one at a time";
   EXPECT_THAT(scheduler.problems(), ElementsAre(HasSubstr("over its memory budget")));
-}
-
-TEST_F(SchedulerTest, ABacklogKeepsOneThreadUntilLiveSecondsAreLate) {
-  Scheduler three{world.boot({Role::collector, "c2"}), {.matching_threads = 3}};
-  EXPECT_TRUE(three.keeps_a_thread_for_the_backlog());
-  three.begin_job(Work::backlog);
-  EXPECT_FALSE(three.keeps_a_thread_for_the_backlog());
-  three.end_job(Work::backlog, 0, 200ms);
-  three.note_matching(1, 1);
-  EXPECT_FALSE(three.keeps_a_thread_for_the_backlog());
 }
 
 TEST_F(SchedulerTest, ReadersHaveNothingJudgedWhileABacklogRunsOnBusyThreads) {
@@ -278,7 +259,9 @@ TEST_F(SchedulerTest, ReadersHaveNothingJudgedWhileABacklogRunsOnBusyThreads) {
 TEST_F(SchedulerTest, ABacklogsReportsDoNotTrickleForMemory) {
   used_mib = 1000;
   run_for(1s);
-  EXPECT_EQ(scheduler.backlog_runs(), 1);
+  EXPECT_TRUE(scheduler.has_thread_for(Work::backlog));
+  scheduler.begin_job(Work::backlog);
+  EXPECT_FALSE(scheduler.has_thread_for(Work::backlog)) << "one at a time";
   EXPECT_FALSE(scheduler.allowance().trickles);
 }
 

@@ -1,15 +1,15 @@
-// A collector's workers, and the order in which they get its threads: live seconds first, the oldest first.
+// All of a collector's shards: shows them new input, gives their errands to the job queue, and sums up how they fare.
 #pragma once
 
 #include <deque>
 
-#include "cluster/judging/worker.h"
+#include "cluster/judging/shard_work.h"
 
 namespace sojourn::cluster {
 
-class Dispatcher {
+class Judging {
  public:
-  Dispatcher(WorkerContext context, const Peers& peers, Agreement& agreement, Chains& chains, ProbeRuns& probe_runs);
+  Judging(JudgingContext context, const Peers& peers, Agreement& agreement, Chains& chains, ProbeRuns& probe_runs);
 
   /// Where the notices that its judges find go.
   struct Outlets {
@@ -20,7 +20,7 @@ class Dispatcher {
   /// Call once, before the loop next runs.
   void connect(const Outlets& outlets);
 
-  [[nodiscard]] Worker& worker(Shard shard) { return workers_[shard]; }
+  [[nodiscard]] ShardWork& work(Shard shard) { return shards_[shard]; }
   [[nodiscard]] Signal& on_rows() { return context_.on_rows; }
   [[nodiscard]] Signal& on_older_seconds() { return context_.on_older_seconds; }
   /// Returns how long the query should wait for the seconds with no rows that it makes final.
@@ -30,21 +30,22 @@ class Dispatcher {
   void tick();
   /// Fills in how it is doing, and what its readers want.
   void describe(Condition& condition);
+  void describe(Digest& digest) const;
 
  private:
   [[nodiscard]] Scheduler::Others others() const;
+  /// Makes the shards.
+  [[nodiscard]] std::vector<ErrandSource*> sources();
   void hand_out_work();
-  void hand_out_turns();
-  void hand_out_scouts();
-  void hand_out_overdue();
-  void hand_out_backlog(size_t most_jobs = SIZE_MAX);
   [[nodiscard]] size_t drop_joins(size_t bytes);
   void keep_joins_again();
   void describe_roll_ups(Condition& condition);
 
-  WorkerContext context_;
+  JudgingContext context_;
   const Peers& peers_;
-  std::deque<Worker> workers_;
+  std::deque<ShardWork> shards_;
+  JobQueue jobs_;
+  Nanos next_scouting_{};
   std::array<Nanos, 3> wanted_until_{};  // By RollUps.
   Nanos idle_closed_by_{};
   Nanos next_keeping_{};

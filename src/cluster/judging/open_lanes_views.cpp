@@ -1,13 +1,11 @@
-// What the agenda tells readers, scouts and the status. For a lane that is asleep, that follows from its sites.
+// What readers, scouts and the status are told of open seconds. For a lane that is asleep, that follows from its sites.
 #include <algorithm>
 
-#include "cluster/judging/agenda.h"
+#include "cluster/judging/open_lanes.h"
 #include "config/routes.h"
 
 namespace sojourn::cluster {
 namespace {
-
-constexpr Nanos watch_lasts = 600ms;
 
 /// The position of the probes that first see the segment's packets.
 size_t entry_of(match::Segment segment) {
@@ -33,7 +31,7 @@ RangeSet given_rows_by(const RangeSet& slots) {
 
 }  // namespace
 
-RangeSet Agenda::open(size_t lane_index) const {
+RangeSet OpenLanes::open(size_t lane_index) const {
   if (states_[lane_index]) return states_[lane_index]->open;
   const auto& [lane, life] = lanes()[lane_index];
   const RangeSet unfinished = life - final_->seconds(lane);
@@ -41,12 +39,12 @@ RangeSet Agenda::open(size_t lane_index) const {
          barred_seconds(lane_index, unfinished).all;
 }
 
-RangeSet Agenda::unskimmed(size_t index) const {
-  const RangeSet slots = quiet_.site(index, 0).unread | quiet_.site(index, 1).unread;
-  return slots.empty() ? RangeSet() : given_rows_by(slots) & open(index);
+RangeSet OpenLanes::unskimmed(size_t lane_index) const {
+  const RangeSet slots = quiet_.site(lane_index, 0).unread | quiet_.site(lane_index, 1).unread;
+  return slots.empty() ? RangeSet() : given_rows_by(slots) & open(lane_index);
 }
 
-std::vector<uint32_t> Agenda::awake_or_at(const std::function<bool(SitePlace)>& is_wanted) const {
+std::vector<uint32_t> OpenLanes::awake_or_at(const std::function<bool(SitePlace)>& is_wanted) const {
   const std::span<const ShardSite> sites = timeline_->sites_in(shard_);
   boost::dynamic_bitset<> chosen(states_.size());
   for (const uint32_t index : awake_) chosen.set(index);
@@ -60,7 +58,7 @@ std::vector<uint32_t> Agenda::awake_or_at(const std::function<bool(SitePlace)>& 
   return indices;
 }
 
-std::vector<uint32_t> Agenda::lanes_for_a_reader(SlotRange seconds) const {
+std::vector<uint32_t> OpenLanes::lanes_for_a_reader(SlotRange seconds) const {
   const SlotRange due{seconds.begin, std::min(seconds.end, shown_before_)};
   return awake_or_at([&](SitePlace place) {
     const Outline& site = *survey_.at(place).outline;
@@ -69,7 +67,7 @@ std::vector<uint32_t> Agenda::lanes_for_a_reader(SlotRange seconds) const {
   });
 }
 
-std::vector<uint32_t> Agenda::lanes_for_the_status(Second overdue_before) const {
+std::vector<uint32_t> OpenLanes::lanes_for_the_status(Second overdue_before) const {
   Second oldest_lacking = latest_slot;
   Second oldest_open = latest_slot;
   Second newest = earliest_slot;
@@ -89,58 +87,25 @@ std::vector<uint32_t> Agenda::lanes_for_the_status(Second overdue_before) const 
   });
 }
 
-Second Agenda::first_to_scout(SlotRange seconds) const {
+Second OpenLanes::first_to_scout(SlotRange seconds) const {
   RangeSet found = seconds_with(quiet_.unread());
-  for (const LaneState& lane : states()) {
+  for (const uint32_t index : awake_) {
     if (found.contains(seconds.begin)) break;
-    found |= lane.open;
+    found |= states_[index]->open;
   }
   found &= seconds;
   return found.empty() ? seconds.end : found.hull().begin;
 }
 
-RangeSet Agenda::unread() const {
-  const SlotRange old = seconds_before(live_from_);
-  RangeSet unread = (survey_.unannounced() & old) | (seconds_with(quiet_.unread()) & seconds_before(overdue_before_));
-  const bool has_overdue = has_backlog() || lag() > 1;
-  for (const LaneState& lane : states()) {
-    if (lane.unread.overlaps(old)) unread |= lane.unread & old;
-    if (!lane.pressing.empty()) unread |= lane.pressing & lane.unread;
-    if (has_overdue) unread |= (lane.backlog | (lane.due & seconds_before(overdue_before_ - 1))) & lane.unread;
-  }
-  return unread;
+bool OpenLanes::has_ripe_seconds(size_t index) const {
+  RangeSet seconds = open(index);
+  for (const Survey::Site& site : survey_.sites(index)) seconds &= site.outline->complete | site.outline->unlisted;
+  return !seconds.empty();
 }
 
-RangeSet Agenda::settle_owed(const RangeSet& unscouted) {
-  passed_over_ &= unscouted;
-  RangeSet queued = any_due_;
-  if (skim_owed_from_ < overdue_before_) queued.add({skim_owed_from_, overdue_before_});
-  return passed_over_ | (queued & unscouted);
-}
-
-bool Agenda::ask_for_rows(size_t lane_index, SlotRange seconds, bool again) {
-  const SlotRange due{std::max(seconds.begin, live_from_), std::min(seconds.end, shown_before_)};
-  if (!states_[lane_index]) {
-    const bool waits = unskimmed(lane_index).overlaps(due);
-    if (waits) skim_by_ = climate_.now;
-    return waits;
-  }
-  LaneState& lane = *states_[lane_index];
-  if (again && seconds.end >= shown_before_) lane.watched_until = climate_.now + watch_lasts;
-  if (due.empty() || !lane.open.overlaps(due)) return false;
-  const RangeSet missing = (lane.open & due) - lane.shown - lane.asked;
-  lane.asked |= missing | (lane.debut & due);
-  make_due(lane, missing);
-  return lane.asked.overlaps(due);
-}
-
-bool Agenda::is_asked_for(size_t lane_index, SlotRange seconds) const {
-  return states_[lane_index] && states_[lane_index]->asked.overlaps(seconds);
-}
-
-bool Agenda::has_ripe_seconds() const {
-  if (std::ranges::any_of(states(), [](const LaneState& lane) { return !lane.ripe.empty(); })) return true;
-  const auto has_some = [this](uint32_t index) { return !ripe_among(index, open(index)).empty(); };
+bool OpenLanes::has_ripe_seconds() const {
+  const auto has_some = [this](uint32_t index) { return has_ripe_seconds(index); };
+  if (std::ranges::any_of(awake_, has_some)) return true;
   const std::span<const ShardSite> sites = timeline_->sites_in(shard_);
   for (SitePlace place = 0; place < sites.size(); ++place) {
     if (!(quiet_.lacking(place) & survey_.at(place).outline->complete).empty() &&
@@ -150,39 +115,7 @@ bool Agenda::has_ripe_seconds() const {
   return false;
 }
 
-RangeSet Agenda::unshown(size_t lane_index, results::RowKind kind) const {
-  if (!states_[lane_index]) return unskimmed(lane_index) & seconds_before(live_from_);
-  const LaneState& lane = *states_[lane_index];
-  const RangeSet& dropped = lane.unshown[static_cast<size_t>(kind)];
-  if (!lane.open.overlaps(seconds_before(live_from_))) return dropped;
-  return dropped | ((lane.open - (lane.shown - lane.debut)) & seconds_before(live_from_));
-}
-
-RangeSet Agenda::outdated(size_t lane_index) const {
-  if (!states_[lane_index]) return unskimmed(lane_index);
-  const LaneState& lane = *states_[lane_index];
-  RangeSet added;
-  for (const Survey::Site& site : survey_.sites(lane_index)) added |= site.added;
-  return lane.stale | lane.due | lane.backlog | lane.in_hand | (lane.open & timeline_->readers(added, Reach::usual));
-}
-
-RangeSet Agenda::outdated_and_overdue(size_t lane_index, SlotRange seconds) const {
-  if (!states_[lane_index]) return {};
-  const LaneState& lane = *states_[lane_index];
-  const SlotRange overdue{seconds.begin,
-                          std::min(seconds.end, first_short_of(wait_slots_, first_slot_of(shown_before_)))};
-  if ((overdue.empty() || !lane.shown.overlaps(overdue)) && !lane.premature.overlaps(seconds)) return {};
-  return outdated(lane_index) & lane.shown & ((lane.premature & seconds) | overdue);
-}
-
-RangeSet Agenda::overdue_to_show(size_t lane_index, SlotRange seconds) const {
-  const SlotRange live{std::max(seconds.begin, live_from_), std::min(seconds.end, shown_before_)};
-  if (!states_[lane_index]) return unskimmed(lane_index) & live;
-  const LaneState& lane = *states_[lane_index];
-  return lane.open.overlaps(live) ? (lane.open & live) - (lane.shown - lane.debut) : RangeSet();
-}
-
-RangeSet Agenda::unheard(size_t lane_index, int direction, match::Segment segment, SlotRange seconds) const {
+RangeSet OpenLanes::unheard(size_t lane_index, int direction, match::Segment segment, SlotRange seconds) const {
   const auto unheard_at = [&](const Outline& site) {
     // A path in use has rows that wait for longer than this, and an idle one need not be named for every slow batch.
     // One that is late already gets no such grace for its newest second.
@@ -209,18 +142,18 @@ RangeSet Agenda::unheard(size_t lane_index, int direction, match::Segment segmen
   return found;
 }
 
-RangeSet Agenda::after_the_end(size_t lane_index, int direction, SlotRange seconds) const {
+RangeSet OpenLanes::after_the_end(size_t lane_index, int direction, SlotRange seconds) const {
   const SlotRange unaccounted{survey_.outline(lane_index, direction).unaccounted_from, shown_before_ - 1};
   return unaccounted.empty() ? RangeSet() : RangeSet(unaccounted) & seconds & lanes()[lane_index].seconds;
 }
 
-RangeSet Agenda::unwatched(size_t lane_index, int direction, match::Segment segment, SlotRange seconds) const {
+RangeSet OpenLanes::unwatched(size_t lane_index, int direction, match::Segment segment, SlotRange seconds) const {
   const Outline& source = survey_.outline(lane_index, direction);
   if (!source.absent[0].overlaps(seconds) && !source.absent[1].overlaps(seconds)) return {};
   return (source.absent.at(entry_of(segment)) & seconds & lanes()[lane_index].seconds) - open(lane_index);
 }
 
-bool Agenda::may_have_lost_input(size_t lane_index, SlotRange seconds) const {
+bool OpenLanes::may_have_lost_input(size_t lane_index, SlotRange seconds) const {
   const RangeSet slots = timeline_->reach(open(lane_index) & seconds, Reach::widest);
   const auto has_lost = [&](const auto& probe) {
     return (slots - probe.second.covered).overlaps({earliest_slot, probe.second.claimed_through});
@@ -230,7 +163,7 @@ bool Agenda::may_have_lost_input(size_t lane_index, SlotRange seconds) const {
   });
 }
 
-std::vector<std::string> Agenda::lacking(size_t lane_index, Second second) const {
+std::vector<std::string> OpenLanes::lacking(size_t lane_index, Second second) const {
   const Era& era = timeline_->era_at(second);
   std::vector<std::string> names;
   const config::Lane lane = lanes()[lane_index].lane;
@@ -246,7 +179,7 @@ std::vector<std::string> Agenda::lacking(size_t lane_index, Second second) const
   return names;
 }
 
-bool Agenda::is_wan_overdue(size_t lane_index, Second overdue_before) const {
+bool OpenLanes::is_wan_overdue(size_t lane_index, Second overdue_before) const {
   // A second with no traffic turns final all at once, and so waits for the edges too.
   RangeSet seconds = states_[lane_index] ? states_[lane_index]->busy : RangeSet();
   for (const int end : {0, 1}) seconds |= survey_.outline(lane_index, end).unheard.at(entry_of(match::Segment::wan));
