@@ -25,7 +25,7 @@ INSTRUCTIONS_IN = {
     "probe instructions": "sojourn::work::as_probe",
 }
 CALLS_OF = {
-    "lanes visited": "sojourn::cluster::Agenda::review_lane",
+    "lanes visited": "sojourn::cluster::LanePlan::review",
     "parts loaded": "sojourn::store::SegmentStore::load",
     "lane-seconds tried": "sojourn::match::Matcher::judge",
 }

@@ -6,7 +6,7 @@
 namespace sojourn::simulation {
 
 /// `cores`: for a minute, the collectors are offered twice what they can match. It takes the place of mode and faults.
-/// `memory`: for two thirds of the time each collector is at its budget, so that its shards take turns.
+/// `memory`: for two thirds of the time each collector is at its budget, so that its shards keep no joins.
 BOOST_DEFINE_FIXED_ENUM_CLASS(Squeeze, uint8_t, none, cores, memory)
 
 inline constexpr Nanos surge_length = 60s;

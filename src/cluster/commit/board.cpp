@@ -102,16 +102,6 @@ Board::Trimmed Board::trim(Second live_from) {
   return trimmed;
 }
 
-RangeSet Board::shown(uint32_t lane_index, SlotRange seconds, results::RowKind kind) const {
-  RangeSet all;
-  for (auto next = drafts_.lower_bound({seconds.begin, 0}); next != drafts_.end() && next->first.first < seconds.end;
-       ++next) {
-    if (next->first.second == lane_index && (kind == results::RowKind::path || next->second.has_flows))
-      all.add(next->first.first);
-  }
-  return all;
-}
-
 void Board::collect(SlotRange seconds, results::RowKind kind, const std::function<bool(const Question&)>& concerns,
                     std::vector<VerdictPtr>& verdicts) const {
   for (auto next = drafts_.lower_bound({seconds.begin, 0}); next != drafts_.end() && next->first.first < seconds.end;

@@ -25,8 +25,6 @@ class Board {
   /// Brings the seconds that are no longer live within their budget. It costs nothing if none has come or aged.
   [[nodiscard]] Trimmed trim(Second live_from);
 
-  /// Those of the lane's `seconds` that have a draft with this kind of row, even an empty one.
-  [[nodiscard]] RangeSet shown(uint32_t lane_index, SlotRange seconds, results::RowKind kind) const;
   void collect(SlotRange seconds, results::RowKind kind, const std::function<bool(const Question&)>& concerns,
                std::vector<VerdictPtr>& verdicts) const;
 

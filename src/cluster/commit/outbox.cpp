@@ -77,12 +77,6 @@ bool Outbox::committing() const {
          (queue_.empty() || all_.the_.loop.steady_now() - waiting_since_ < stuck_after);
 }
 
-match::SegmentSet Outbox::settled(Second second, uint32_t lane_index) const {
-  match::SegmentSet segments = 0;
-  queue_.for_each(lane_index, {second, second + 1}, [&](const Settlement& one) { segments |= one.segments; });
-  return segments;
-}
-
 match::SegmentSet Outbox::firm(Second second, uint32_t lane_index) const {
   match::SegmentSet segments = 0;
   queue_.for_each(lane_index, {second, second + 1},
@@ -99,16 +93,6 @@ void Outbox::collect(SlotRange seconds, results::RowKind kind, const std::functi
       if (some) rows.settled.push_back(some);
     }
   });
-}
-
-RangeSet Outbox::shown(uint32_t lane_index, SlotRange seconds, results::RowKind kind) const {
-  RangeSet all = board_.shown(lane_index, seconds, kind);
-  queue_.for_each(lane_index, seconds, [&](const Settlement& one) {
-    const Question& question = one.question;
-    if ((settled(question.second, lane_index) | tip().final->at(question.lane, question.second)) == match::all_segments)
-      all.add(question.second);
-  });
-  return all - dropped(lane_index);
 }
 
 RangeSet Outbox::answered(uint32_t lane_index, int direction, match::Segment segment, SlotRange seconds) const {

@@ -54,9 +54,7 @@ class Outbox {
   [[nodiscard]] bool committing() const;
   /// So much awaits a commit that judging more of the backlog would only fill memory.
   [[nodiscard]] bool is_full() const { return queue_.is_full(); }
-  /// The segments that wait here to turn final.
-  [[nodiscard]] match::SegmentSet settled(Second second, uint32_t lane_index) const;
-  /// Those that judging again could only repeat. The others read a gap, whose place a batch may yet take.
+  /// The segments that wait here to turn final, except those that read a gap, whose place a batch may yet take.
   [[nodiscard]] match::SegmentSet firm(Second second, uint32_t lane_index) const;
 
   // What readers need.
@@ -65,9 +63,7 @@ class Outbox {
   [[nodiscard]] const Board& board() const { return board_; }
   void collect(SlotRange seconds, results::RowKind kind, const std::function<bool(const Question&)>& concerns,
                UnfinalRows& rows) const;
-  /// Those of the lane's `seconds` for which collect() has all the rows of this kind that were made.
-  [[nodiscard]] RangeSet shown(uint32_t lane_index, SlotRange seconds, results::RowKind kind) const;
-  /// Those in which the segment has settled rows, or has settled with none for good.
+  /// Those of the lane's `seconds` in which the segment has settled rows, or has settled with none for good.
   [[nodiscard]] RangeSet answered(uint32_t lane_index, int direction, match::Segment segment, SlotRange seconds) const;
   /// Those whose settled rows are gone, and that carry_on() will name once blocks can be committed.
   [[nodiscard]] RangeSet dropped(uint32_t lane_index) const;
