@@ -2,6 +2,12 @@
 
 namespace sojourn::cluster {
 
+RangeSet slots_of(const RangeSet& seconds) {
+  RangeSet slots;
+  for (const SlotRange range : seconds) slots.add({first_slot_of(range.begin), first_slot_of(range.end)});
+  return slots;
+}
+
 void Awaited::add(Second second, config::ProbeId probe, Slot slot) {
   needs_[{probe, slot - first_slot_of(second)}].add(second);
 }

@@ -12,6 +12,8 @@
 
 namespace sojourn::cluster {
 
+[[nodiscard]] RangeSet slots_of(const RangeSet& seconds);
+
 class Awaited {
  public:
   /// What has come of a probe, in slots. A second of a review counts as its first slot.

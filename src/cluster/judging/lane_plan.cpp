@@ -121,6 +121,10 @@ Second LanePlan::scouts_from() const {
 
 void LanePlan::call_scouts() { to_scout_ |= unread_ & SlotRange{scouts_from(), outlook_.present + 1}; }
 
+void LanePlan::note_reopened(const RangeSet& seconds) {
+  stale_ |= unreviewed_.take_if_any([&](config::ProbeId) { return slots_of(seconds); });
+}
+
 void LanePlan::judge_again(const RangeSet& seconds) {
   stale_ |= open_ & seconds;
   for (RangeSet& unshown : unshown_) unshown |= open_ & seconds;
@@ -140,8 +144,9 @@ std::optional<Second> LanePlan::next(Work work) const {
 LanePlan::Share LanePlan::take(Work work, SlotRange seconds) {
   Share share{.seconds = queued(work) & seconds};
   if (work != Work::scouts) share.seconds -= in_hand_;
+  share.scouted = unread_ & share.seconds;
   // A verdict may be slow, so it does not stand in for the scouts while their notices can still be in time.
-  share.unread = unread_ & share.seconds & (work == Work::scouts ? all_time : seconds_before(scouts_from()));
+  share.unread = share.scouted & (work == Work::scouts ? all_time : seconds_before(scouts_from()));
   unread_ -= share.unread;
   to_scout_ -= share.unread;
   half_scouted_.remove(share.unread);

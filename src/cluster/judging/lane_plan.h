@@ -43,8 +43,9 @@ class LanePlan {
   /// The seconds of one errand.
   struct Share {
     RangeSet seconds;
-    RangeSet unread;  ///< It is the first to scout some of their input.
-    RangeSet judged;  ///< The others are only scouted.
+    RangeSet scouted;  ///< They have input that no scout has read.
+    RangeSet unread;   ///< Those of them that it answers for. Scouts still come for the others.
+    RangeSet judged;   ///< The others are only scouted.
     RangeSet with_rows;
     RangeSet deferrable;
   };
@@ -58,6 +59,8 @@ class LanePlan {
   void wake(const Awaited::Come& covered, const Awaited::Come& closed);
   /// Queues the new input of the seconds in their loss wait for the scouts.
   void call_scouts();
+  /// These seconds of some reviews were closed, and are open again, as after a restore. Nobody wants them any more.
+  void note_reopened(const RangeSet& seconds);
   /// What had settled in these is gone.
   void judge_again(const RangeSet& seconds);
 

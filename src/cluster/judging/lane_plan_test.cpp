@@ -146,6 +146,18 @@ TEST_F(APlan, WaitsForEverySecondOfAReviewThatLegsRestOn) {
   EXPECT_TRUE(pass(1).contains(100));
 }
 
+TEST_F(APlan, AsksAgainForAReviewThatHasGoneBack) {
+  receive({100, 1000});
+  out_of_touch = SlotRange{100, 101};
+  pass(1);
+  plan.note_reopened(SlotRange{0, 100});
+  wake();
+  EXPECT_FALSE(plan.next(Work::live));
+  plan.note_reopened(SlotRange{100, 101});
+  wake();
+  EXPECT_EQ(plan.next(Work::live), 100);
+}
+
 TEST_F(APlan, JudgesWhatHasSettledAgainOnlyIfABatchMayHaveReplacedAGap) {
   outlook.commits = false;
   receive({100, 1000});

@@ -28,7 +28,7 @@ struct LaneWork {
   Nanos slow_until{};
   Nanos deputy_left_at{};  ///< On its last errand.
   /// These are by Work.
-  std::array<Nanos, 3> costs{};  ///< Of a second, lately.
+  std::array<std::optional<Nanos>, 3> costs;  ///< Of a second, lately.
   std::array<std::optional<Second>, 3> queued_at;
   /// Unix times since which input has waited for scouts: what is queued, and what is in an errand.
   std::optional<Nanos> scouts_called_at;

@@ -37,6 +37,7 @@ struct ShardWork::Trip {
   LanePlan::Share share;
   Docket docket;
   std::shared_ptr<Judge> judge;
+  bool had_judge = false;
   bool keeps_judge = false;  ///< Even if it answers all questions.
   Findings findings;
   bool ran_out_of_time = false;
@@ -69,14 +70,20 @@ std::optional<std::pair<Second, uint32_t>> ShardWork::first_in_line(Work work) c
   return skim ? std::optional(std::pair(*skim, skims_index)) : std::nullopt;
 }
 
+Nanos ShardWork::cost_of(Work work, const LaneWork& lane) const {
+  const auto kind = static_cast<size_t>(work);
+  const auto live = static_cast<size_t>(Work::live);
+  if (work != Work::backlog) return lane.costs.at(kind).value_or(context_.usual_costs.at(kind));
+  return lane.costs.at(kind).value_or(lane.costs.at(live).value_or(context_.usual_costs.at(kind)));
+}
+
 std::optional<ErrandSource::Offer> ShardWork::offer(Work work) const {
   const auto first = acting_ ? first_in_line(work) : std::nullopt;
   if (!first) return std::nullopt;
   const auto [second, index] = *first;
   if (index == skims_index) return Offer{second, (work == Work::scouts ? live_skims_ : old_skims_).cost};
   LaneWork& lane = *lane_at(index);
-  return Offer{second, lane.costs.at(static_cast<size_t>(work)),
-               work != Work::scouts && bench_for(work, lane)->was_slow};
+  return Offer{second, cost_of(work, lane), work != Work::scouts && bench_for(work, lane)->was_slow};
 }
 
 Errand ShardWork::take(Work work, Nanos room) {
@@ -84,7 +91,7 @@ Errand ShardWork::take(Work work, Nanos room) {
   if (index == skims_index) return take_skims(work);
   const LanePtr lane = lanes_.at(index);
   Bench& bench = *bench_for(work, *lane);
-  const Nanos cost = lane->costs.at(static_cast<size_t>(work));
+  const Nanos cost = cost_of(work, *lane);
   const Second first = *lane->plan.next(work);
   const Second most =
       work == Work::scouts ? longest_errand : std::clamp<Second>(room / std::max(cost, 1ns), 1, longest_errand);
@@ -95,6 +102,7 @@ Errand ShardWork::take(Work work, Nanos room) {
   fill_in(*trip, *lane, bench);
   const Judge::Seat seat{open_->lanes()[index].lane, trip->docket.kept_from ? shelf_ : old_shelf_,
                          &bench != &lane->live};
+  trip->had_judge = bench.judge != nullptr;
   trip->judge = bench.judge ? std::move(bench.judge) : std::make_shared<Judge>(context_.store, shard_, seat);
   bench.away_since = context_.loop.steady_now();
   if (work == Work::scouts) lane->scouting_since = lane->scouts_called_at;
@@ -149,7 +157,7 @@ void ShardWork::fill_in(Trip& trip, LaneWork& lane, const Bench& bench) const {
   }
   docket.deferrable = share.deferrable;
   if (&bench == &lane.backlog || &bench == &lane.latecomers) {
-    docket.scouted = share.unread;
+    docket.scouted = share.scouted;
     trip.keeps_judge = lane.plan.next(trip.work) == share.seconds.hull().end;
     return;
   }
@@ -176,13 +184,16 @@ void ShardWork::note_trip(Trip& trip, LaneWork& lane, Bench& bench) {
   const bool is_awake = lane_at(trip.lane_index) == &lane;
   bench.was_slow = now - *std::exchange(bench.away_since, std::nullopt) > slow_errand;
   if (bench.was_slow && &bench == &lane.live) lane.slow_until = now + deputy_stays;
-  if (!trip.docket.kept_from || keeps_joins_) bench.judge = std::move(trip.judge);
+  if ((!trip.docket.kept_from || keeps_joins_) && (trip.took || trip.had_judge)) bench.judge = std::move(trip.judge);
   if (trip.took) {
     if (is_awake && &bench == &lane.live) live_bytes_ += trip.bytes_held - bench.bytes;
     bench.bytes = trip.bytes_held;
+    const auto kind = static_cast<size_t>(trip.work);
+    const Nanos cost =
+        *trip.took / (trip.work == Work::scouts ? 1 : std::max<int64_t>(std::ssize(trip.findings.findings), 1));
     // A lane's cheap tries must not make its next one pass for cheap.
-    Nanos& cost = lane.costs.at(static_cast<size_t>(trip.work));
-    cost = std::max<Nanos>(*trip.took / (trip.work == Work::scouts ? 1 : std::max<int64_t>(answered, 1)), cost * 3 / 4);
+    lane.costs.at(kind) = std::max(cost, lane.costs.at(kind).value_or(0ns) * 3 / 4);
+    context_.usual_costs.at(kind) += (cost - context_.usual_costs.at(kind)) / 8;
   }
   if (trip.work == Work::live) live_in_hand_.extract(trip.share.seconds.hull().end - 1);
   if (trip.work == Work::scouts) {

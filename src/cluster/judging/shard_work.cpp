@@ -124,12 +124,8 @@ void ShardWork::follow_plan(uint32_t index, LaneWork& lane) {
     return RangeSet();
   };
   const auto closed = [this](config::ProbeId probe) {
-    RangeSet slots;
-    if (const auto review = reviews()->find(probe); review != reviews()->end()) {
-      for (const SlotRange seconds : review->second.closed)
-        slots.add({first_slot_of(seconds.begin), first_slot_of(seconds.end)});
-    }
-    return slots;
+    const auto review = reviews()->find(probe);
+    return review != reviews()->end() ? slots_of(review->second.closed) : RangeSet();
   };
   lane.plan.wake(covered, closed);
   line_up(index, lane);
@@ -193,9 +189,18 @@ void ShardWork::carry_on() {
       if (LaneWork* lane = lane_at(index)) lane->plan.note_unshown(seconds, kind);
     }
   }
-  if (std::exchange(seen_reviews_, reviews()) == reviews()) return;
+  if (seen_reviews_ != reviews()) follow_reviews();
+}
+
+void ShardWork::follow_reviews() {
+  const match::ReviewsPtr before = std::exchange(seen_reviews_, reviews());
+  RangeSet reopened;
+  for (const auto& [probe, review] : *(before ? before : reviews()))
+    reopened |= reviews()->contains(probe) ? review.closed - reviews()->at(probe).closed : review.closed;
   for (const auto& [index, lane] : lanes_) {
-    if (lane->plan.awaits_reviews()) follow_plan(index, *lane);
+    if (!lane->plan.awaits_reviews()) continue;
+    if (!reopened.empty()) lane->plan.note_reopened(reopened);
+    follow_plan(index, *lane);
   }
 }
 
@@ -243,7 +248,7 @@ void ShardWork::call_scouts() {
 void ShardWork::call_scouts(LaneWork& lane) {
   lane.plan.call_scouts();
   if (!lane.scouts_called_at) lane.scouts_called_at = scouts_called_at_;
-  if (outlook_.now - lane.deputy_left_at > longest_scouting_pause) lane.deputy.judge = nullptr;
+  if (outlook_.now - lane.deputy_left_at > longest_scouting_pause && !lane.deputy.away_since) lane.deputy = {};
 }
 
 void ShardWork::call_for_skims(Nanos since) {

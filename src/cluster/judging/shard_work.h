@@ -30,6 +30,7 @@ struct JudgingContext {
   Nanos clock_error{};                  ///< By the other collectors' clocks.
   std::shared_ptr<NoticeDesk> notices;  ///< Set before the first job.
   SurveyMemo survey_memo;
+  std::array<Nanos, 3> usual_costs{};  ///< By Work, for a lane whose own is not known yet.
 
   [[nodiscard]] Nanos wall_now() const { return loop.wall_now() - clock_error; }
 };
@@ -130,6 +131,7 @@ class ShardWork final : public ErrandSource {
   void call_scouts(LaneWork& lane);
   /// `since` is when the input may first have been there.
   void call_for_skims(Nanos since);
+  void follow_reviews();
   void forget_lane(uint32_t index);
   /// Null if it is asleep, or this collector stands by.
   [[nodiscard]] LaneWork* lane_at(uint32_t index) const;
@@ -140,6 +142,7 @@ class ShardWork final : public ErrandSource {
   [[nodiscard]] std::optional<std::pair<Second, uint32_t>> first_in_line(Work work) const;
   /// Null if the errand cannot start.
   [[nodiscard]] Bench* bench_for(Work work, LaneWork& lane) const;
+  [[nodiscard]] Nanos cost_of(Work work, const LaneWork& lane) const;
   [[nodiscard]] SlotRange old_slots() const;
   [[nodiscard]] std::optional<Second> next_skim(Work work) const;
   [[nodiscard]] Errand take_skims(Work work);
