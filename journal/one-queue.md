@@ -46,10 +46,14 @@ It also mends a re-read: a hub's slice has a 64-bit peer, which was passed as a 
 - **A second that got any input while in hand was tried again.** During a catch-up that is always so. Only a try that read a gap needs it.
 - **Waiting for a hole to fill deadlocked full disks,** which admit a backlog only as its reviews close. There, input is scouted at once.
 - **One stalled shard still delayed the others by 440 ms.** Strain put off their first try by a slot, and the stalled verdicts' ages made the others wait for company in a block.
+- A second model's reading found that lanes of unknown cost counted as free, so that one job took them all after a failover or a return. It also found a latecomer that could turn final unscouted, and a second that nothing woke once its review had gone back.
 - With no seconds that are partly final, `recover` said "No second is lost" of time that answers then named as lost. It had listed that time only while some probe was unheard.
 
 ## Left
 
+- **The design as it landed has not run at the full load.** The one such run was of the first build, above.
+- A backlog that overflows its shelf is read and joined twice, so being late still adds that much work. Seed 773007 of `overload`, which passed before, does not catch up in time.
+- A calm collector's memory is no smaller: 899 MiB at the reference load, in that first build.
 - A lane's job is not split by direction.
 - Each lane of a hub decodes that hub's traces for itself, where a shard's lanes shared them.
 - A late shard still thins every probe, and slows its trio's queries.
