@@ -28,7 +28,7 @@ STAGES = {
     "Joining": r"match/input/",
     "Twin and loss rules, other judging": r"match/",
     "Final ranges": r"store/final_ranges|.* .*FinalRanges",
-    "Agenda: which seconds to judge": r"cluster/judging/",
+    "Plans: which seconds to judge": r"cluster/judging/",
     "Reviews": r"cluster/notices/",
     "Input: copies, holdings, needs": r"cluster/input/|store/(inventory|segment|input)",
     "Commits and etcd": r"cluster/(commit|charter)/|etcd/",
