@@ -85,6 +85,46 @@ TEST(SecondFailure, LeavesWhatOnlyThoseTwoSavedWaitingForThem) {
   EXPECT_EQ(rig.await_final("c1", begin, rig.now(), 30s), "");
 }
 
+/// c2 is replaced while it and c4 are down, and only c2 returns. A probe then restarts, and so declares a gap.
+class OneOfTwoStaysDown : public testing::Test {
+ protected:
+  OneOfTwoStaysDown() {
+    rig.all_go_live();
+    rig.world.run_for(5s);
+    rig.keep_reading();
+    for (const char* name : {"c2", "c4"}) rig.crash(name, true);
+    rig.world.run_for(8s);
+    rig.start("c2");
+    rig.world.run_for(10s);
+    restarted_at = rig.now();
+    rig.probes["s0-h"].live = false;
+    rig.world.run_for(2s);
+    rig.go_live("s0-h");
+    rig.world.run_for(10s);
+  }
+
+  void expect_the_gap_to_turn_final() {
+    const auto final_rows = [this] {
+      return std::ranges::count(rig.paths("c1", restarted_at - 2, restarted_at + 6).rows, results::State::final,
+                                &results::Row::state);
+    };
+    constexpr int all_rows = 8 * 5 * 4;
+    for (int look = 0; look < 24 && final_rows() < all_rows; ++look) rig.world.run_for(5s);
+    EXPECT_EQ(final_rows(), all_rows);
+  }
+
+  Rig rig{1, 5, 5};
+  Second restarted_at = 0;
+};
+
+TEST_F(OneOfTwoStaysDown, AGapCountsOnceItIsRemoved) {
+  or_throw(rig.order(order::ChangeMembers{.remove = "c4"}));
+  expect_the_gap_to_turn_final();
+}
+
+// Fails: the newcomer vouches for nothing until c4 is back (journal/bugs/one-of-two-stays-down.md).
+TEST_F(OneOfTwoStaysDown, DISABLED_AGapCountsWithNoOrder) { expect_the_gap_to_turn_final(); }
+
 TEST(WaitingInput, IsForetoldToFillTheDisksUntilItsProbesAreRetired) {
   Rig rig(1, 3, 3);
   rig.all_go_live();

@@ -13,3 +13,7 @@ def passes(program, name):
 
 def test_judge_8_a_stray_plain_packet_does_not_blind_a_renumbered_session():
     assert passes("probe_test", "AStrayPlainPacket")
+
+
+def test_one_of_two_stays_down_and_a_gap_still_counts():
+    assert passes("cluster_test", "AGapCountsWithNoOrder")
