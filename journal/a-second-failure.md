@@ -17,3 +17,4 @@ each other. And the survivor must be settled, or a third failure would replace t
 
 **The price.** Two collectors that are both away for over 3 s now cause those shards' history to be copied, where they used to
 cause an outage. Three of six, as with a zone and one more, still stop everything.
+And if only one of the two returns, [the other may hold up some seconds](bugs/one-of-two-stays-down.md).

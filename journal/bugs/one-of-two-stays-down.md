@@ -3,7 +3,7 @@
 State: open. It came with [a second failure](../a-second-failure.md), and costs time but no answer. A model found it by reading, and the rig then showed it.
 
 **Shows.** Of five collectors, c2 and c4 crash. c2 is back after 8 s, and c4 stays down. A probe then restarts. After 160 s, 28 of the 160 rows around its restart are still provisional.
-The status finds 8 shards short of a copy, and says "too few are left to go on" with four of five up. If only c4 crashes, all 160 rows are final at the first look, after 20 s.
+The status finds 8 shards short of a copy, and says "too few are left to go on" with four of five up. With `replace_one_of_two_down` taken out, the test passes.
 
 **Cause.** After 3 s a newcomer takes c2's place. It is not intact until it has caught up with c4, and c2's return does not help, since c2 is no longer a replica.
 A gap counts only once two intact replicas have been heard. And c4 is never replaced for being absent, since that needs both others to be settled.
