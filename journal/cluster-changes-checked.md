@@ -70,3 +70,4 @@ These were read, and not tried against planted bugs. No seed or limit was change
 | Five of `WaitingRoom` and `AFindingOnLegs` | Gone with presumed reviews. `APlan` has heirs for what is left. |
 | `JudgeTest`'s two, `Tray`, `Board` | As strict. That a settlement which reads a gap is judged again moved to `APlan`. |
 | The fake disk and the fake clock | Stricter: unnamed files take room, and time passes within a job. |
+| `bench/counts`, renewed for the queue | Collectors' instructions fell. But in the first case "parts loaded" rose from 834 to 1,245, and "final path rows" fell from 234 to 192, so the two runs do not finish the same work. |
