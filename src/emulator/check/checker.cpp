@@ -168,9 +168,8 @@ void RouteChecker::place(const Row& row, const SegmentEnds& ends, std::vector<Ce
 
 void RouteChecker::judge_causes(const Row& row, const SegmentEnds& ends, Doubts doubts,
                                 std::span<const FlowKey> pinged_in_vain) {
-  const bool has_such_pings = row.flow ? std::ranges::count(pinged_in_vain, *row.flow) > 0 : !pinged_in_vain.empty();
+  doubts.ping_in_vain = row.flow ? std::ranges::count(pinged_in_vain, *row.flow) > 0 : !pinged_in_vain.empty();
   for (const match::Cause& cause : row.unknown_because) {
-    if (has_such_pings && cause.reason == Reason::inconclusive && cause.probe != row.from) continue;
     if (truth_.troubles().bear_out(cause, row, ends, doubts)) continue;
     score_.report(Fault::false_cause, fmt::format("{} s in, {} at {} is untrue: {}", second_ - emulation_.start(),
                                                   name_of(cause.reason), cause.probe, json_of(row)));

@@ -83,20 +83,30 @@ Troubles::Troubles(const Emulation& emulation, const Route& route, const Mishaps
       stated_errors_s_(mishaps.stated_errors_s) {
   for (const std::vector<size_t>& stage : route.stages) {
     for (const size_t tap : stage) {
-      std::vector<Spell>& spells = spells_[tap] = spells_of(emulation.taps()[tap]);
-      if (mishaps.absences.contains(tap)) {
-        for (const Window& window : mishaps.absences.at(tap)) spells.push_back({Kind::absence, window});
-      }
-      for (const Window& window : mishaps.unsettled) spells.push_back({Kind::other_settings, window});
-      if (mishaps.outdated.contains(tap)) {
-        for (const Window& window : mishaps.outdated.at(tap)) spells.push_back({Kind::other_settings, window});
-      }
-      if (mishaps.wrong_time_given && emulation.taps()[tap].clock.rule.source == Source::none)
-        spells.push_back({Kind::false_clock, {}});
-      any_spell_ = any_spell_ || !spells.empty();
+      spells_[tap] = spells_with(mishaps, tap);
+      any_spell_ = any_spell_ || !spells_[tap].empty();
+    }
+  }
+  for (const size_t handoff : route.stages[stage_into_hub(0)]) {
+    for (const size_t tap : emulation.sites()[emulation.taps()[handoff].site].taps) {
+      if (!spells_.contains(tap)) spells_beside_hubs_[tap] = spells_with(mishaps, tap);
     }
   }
   if (has_doubtful_clocks()) axis_error_s_ = emulation.scenario().axis_tolerance_ms / 1e3;
+}
+
+std::vector<Troubles::Spell> Troubles::spells_with(const Mishaps& mishaps, size_t tap) const {
+  std::vector<Spell> spells = spells_of(emulation_.taps()[tap]);
+  if (mishaps.absences.contains(tap)) {
+    for (const Window& window : mishaps.absences.at(tap)) spells.push_back({Kind::absence, window});
+  }
+  for (const Window& window : mishaps.unsettled) spells.push_back({Kind::other_settings, window});
+  if (mishaps.outdated.contains(tap)) {
+    for (const Window& window : mishaps.outdated.at(tap)) spells.push_back({Kind::other_settings, window});
+  }
+  if (mishaps.wrong_time_given && emulation_.taps()[tap].clock.rule.source == Source::none)
+    spells.push_back({Kind::false_clock, {}});
+  return spells;
 }
 
 std::vector<Troubles::Spell> Troubles::spells_of(const Tap& tap) const {
@@ -136,7 +146,7 @@ bool Troubles::names_a_tap_of(const match::Cause& cause, std::initializer_list<i
 }
 
 bool Troubles::has(size_t tap, std::initializer_list<Kind> kinds, Span span) const {
-  return std::ranges::any_of(spells_.at(tap), [&](const Spell& spell) {
+  return std::ranges::any_of((spells_.contains(tap) ? spells_ : spells_beside_hubs_).at(tap), [&](const Spell& spell) {
     return std::ranges::count(kinds, spell.kind) > 0 && spell.window.overlaps(span.from_s, span.until_s);
   });
 }
@@ -357,6 +367,7 @@ bool Troubles::bear_out_at(size_t tap, int stage, const match::Cause& cause, con
              std::ranges::any_of(route_.stages[ends.near_stage],
                                  [&](size_t near) { return has_any(near, long_span); }) ||
              std::ranges::any_of(route_.stages[stage], is_named_and_troubled) ||
+             (stage == ends.far_stage && doubts.ping_in_vain) ||
              sends_strangers(emulation_, site_at(stage), long_span.from_s, long_span.until_s) ||
              // The near tap may then have missed a twin. A row names the far ones for that too.
              (doubts.twins &&

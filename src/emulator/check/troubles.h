@@ -67,6 +67,7 @@ struct Doubts {
   bool multicast = false;
   bool near_a_leave = false;
   bool missing_datagram = false;
+  bool ping_in_vain = false;  ///< One of the row's own is a missing ping to one of the UnseenSubnets.
   bool several_ways = false;
   bool unjoined = false;  ///< One is of a group that its receiver has not been seen to get.
 };
@@ -131,6 +132,7 @@ class Troubles {
                                  const SegmentEnds& ends, Doubts doubts) const;
   [[nodiscard]] std::optional<size_t> named_at_a_hub(const match::Cause& cause, const SegmentEnds& ends) const;
   [[nodiscard]] std::vector<Spell> spells_of(const Tap& tap) const;
+  [[nodiscard]] std::vector<Spell> spells_with(const Mishaps& mishaps, size_t tap) const;
   [[nodiscard]] Span around(Second second, double before_s, double after_s) const;
   [[nodiscard]] Span reach_from(Nanos time) const;
   [[nodiscard]] bool names_a_tap_of(const match::Cause& cause, std::initializer_list<int> stages) const;
@@ -151,6 +153,8 @@ class Troubles {
   /// How far from true time the two sites' probes may place a packet.
   double axis_error_s_ = 0;
   std::map<size_t, std::vector<Spell>> spells_;
+  /// Of the hubs' taps that the route does not use. A row may name them, but they excuse no packet.
+  std::map<size_t, std::vector<Spell>> spells_beside_hubs_;
   std::vector<Window> thinned_;
   std::map<size_t, std::map<Second, double>> stated_errors_s_;
   bool any_spell_ = false;

@@ -45,6 +45,34 @@ TEST(Troubles, StrangersCastDoubtOnlyOnTheTapsOfTheSiteThatSendsThem) {
   EXPECT_TRUE(may_doubt("north", "ops-h1", {results::Segment::wan, 1, 2}, {.twins = true}));
 }
 
+TEST(Troubles, AHubsEdgeMayBeNamedOnlyIfItWasBlindAndADatagramIsMissing) {
+  const auto may_name = [](const std::string& blind, Doubts doubts) {
+    const std::string rules = "seconds = 30\nvia = [{ src = 'north', dst = 'ops', hubs = ['south'] }]\n" +
+                              ("tap = [{ probe = '" + blind + "', missed_share = 1, declared = true }]");
+    const EmulationPtr emulation = or_throw(Emulation::create(or_throw(parse_scenario(rules, "rules")), 1));
+    results::Row row;
+    row.time = emulation->start() + 20;
+    return Troubles(*emulation, emulation->routes().front(), {})
+        .bear_out({Reason::capture_drops, "south-e1"}, row, {results::Segment::wan, 1, 2}, doubts);
+  };
+  EXPECT_TRUE(may_name("south-e1", {.missing_datagram = true}));
+  EXPECT_FALSE(may_name("south-e1", {}));
+  EXPECT_FALSE(may_name("south-h1", {.missing_datagram = true}));
+}
+
+TEST(Troubles, APingInVainCastsDoubtOnlyOnTheFarStage) {
+  const EmulationPtr emulation = or_throw(Emulation::create(or_throw(parse_scenario("seconds = 30", "rules")), 1));
+  const auto may_say = [&](Reason reason, const std::string& probe) {
+    return Troubles(*emulation, emulation->routes().front(), {})
+        .bear_out({reason, probe}, {.time = emulation->start() + 20}, {results::Segment::wan, 1, 2},
+                  {.ping_in_vain = true});
+  };
+  EXPECT_TRUE(may_say(Reason::inconclusive, "ops-h1"));
+  EXPECT_FALSE(may_say(Reason::tap_silent, "ops-h1"));
+  for (const char* other : {"north-h2", "ops-e1", "south-h1", "nobody"})
+    EXPECT_FALSE(may_say(Reason::inconclusive, other)) << other;
+}
+
 TEST(Troubles, AHealthyFarTapMayBeSuspectedOnlyBesideItsLeakyPartner) {
   const std::string leak = R"(tap = [{ probe = "ops-h2", missed_share = 0.1 }])";
   EXPECT_FALSE(may_be_inconclusive(leak));
