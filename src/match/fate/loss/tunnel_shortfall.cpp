@@ -7,6 +7,8 @@
 namespace sojourn::match {
 namespace {
 
+constexpr double shortfall_deviations = 3;
+
 /// Nothing if a probe did not count them.
 std::optional<Series> packets_counted_at(const Window& window, Stage stage) {
   Series packets(window.slots);
@@ -60,23 +62,34 @@ TunnelShortfall::TunnelShortfall(const Window& window, PacketBalance& balance, c
   const Time first = time_of(window.slots.begin + 1);
   const Time last = time_of(slot_holding(std::min(balance.missing_until(), window.end() - balance.median_delay())));
   double of_crossing_flows = 0;
+  double samples = 0;
   for (const Unmatched& one : balance.unarrived()) {
     if (one.account->trail.matched.empty()) continue;
     missing_[one.account].push_back(one.at);
-    if (one.at >= first && one.at < last) of_crossing_flows += balance.weight_of(one);
+    if (one.at < first || one.at >= last) continue;
+    of_crossing_flows += balance.weight_of(one);
+    ++samples;
   }
   const double lost = least_lost(first, last);
-  has_room_ = last >= time_of(window.own_slots.end) && lost >= std::max(of_crossing_flows, 1.0) &&
-              lost - copies_counted_near(window) >= of_crossing_flows;
+  if (last < time_of(window.own_slots.end) || lost < std::max(of_crossing_flows, 1.0)) return;
+  const double lacking = lost - copies_counted_near(window);
+  has_room_ = lacking >= of_crossing_flows && lacking <= most_lost_like(samples, first, last);
+}
+
+double TunnelShortfall::most_lost_like(double missing_samples, Time first, Time last) const {
+  const std::vector<Time>& matches = balance_.all_matches();
+  const auto crossed = std::ranges::lower_bound(matches, last) - std::ranges::lower_bound(matches, first);
+  const double most_missing = missing_samples + shortfall_deviations * std::sqrt(missing_samples);
+  return static_cast<double>(left_.sum({slot_holding(first), slot_holding(last)})) * most_missing /
+         std::max(missing_samples + static_cast<double>(crossed), 1.0);
 }
 
 double TunnelShortfall::least_lost(Time first, Time last) const {
-  constexpr double deviations = 3;
   const Slot begin = window_.slots.begin;
   const CountSoFar before(came_, begin, first + balance_.median_delay());
   const CountSoFar after(came_, begin, last + balance_.median_delay());
   return static_cast<double>(left_.sum({slot_holding(first), slot_holding(last)})) -
-         (after.likeliest - before.likeliest) - deviations * std::sqrt(before.variance + after.variance);
+         (after.likeliest - before.likeliest) - shortfall_deviations * std::sqrt(before.variance + after.variance);
 }
 
 bool TunnelShortfall::is_at_work_throughout() const {

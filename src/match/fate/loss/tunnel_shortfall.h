@@ -26,6 +26,9 @@ class TunnelShortfall {
  private:
   /// Of the packets that left from `first` to `last`, sampled or not.
   [[nodiscard]] double least_lost(Time first, Time last) const;
+  /// What the count would lack if the tunnel lost packets as the flows beside it do. If it lacks more, the tunnel may
+  /// be holding packets back, or packing several into a frame, and so may have the missing ones too.
+  [[nodiscard]] double most_lost_like(double missing_samples, Time first, Time last) const;
   /// Whether the tunnel has frames whenever anything comes. One that begins or ends takes flows or gives them back.
   [[nodiscard]] bool is_at_work_throughout() const;
   [[nodiscard]] bool nothing_came_for(Time sent) const;
