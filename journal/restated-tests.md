@@ -79,3 +79,58 @@ Frames that come after an outage lie in the wait of its last 2 s. Outside tunnel
 
 - Beside an undeclared VPN the checker owes no loss, not even an outage's. `test_unlisted_tunnels.py` and `test_vpn_users.py` hold that.
 - For a path's tunnel it goes by the rule's window, and not by its frames.
+
+## The changes after dd45f33a
+
+Another model, which wrote none of them, checked the next restatements. **Read** means the diff and the code around it. **Tried** means a case of its own or a tighter checker. No mutant product was built this time.
+
+| Change | Verdict | How | Why |
+|---|---|---|---|
+| Checker: `unlisted_tunnel` is true at a declared site, and after a circuit with two ends. Two unit tests follow it. | Accepted | Read | It still needs a frame in the wait, and the loss stays owed. The rows decide no more than before. |
+| Checker: `inconclusive` may name any tap whose site sends strangers | Accepted | Tried | Demanding twins for a near tap fails mix 990000814, in `ingress`. A near tap that truly leaks never needed twins, and these strangers look like its leak. |
+| Checker: `address_moved` for a packet that no far tap saw | Accepted | Read | The far taps show the same whether it was lost or missed |
+| Checker: `inconclusive` for a ping to a subnet that nothing has reached | **Tightened** | Tried | It took any name but the row's own `from`, even that of no probe. Now it must be the far stage. |
+| Checker: `inconclusive` beside an ended tunnel's slow frames | Accepted | Read | Only under sampling, at the far stage, while such frames may come |
+| Checker: a row may name a hub's blind edge | **Mended** | Tried | A hub's edges are in no stage of the route, so the checker threw `map::at` on such a row, true or not. It had no test. They now excuse that name, and no packet. |
+| Checker: a moved host's answers are spare frames at its hub | Accepted | Read | Only frames that the hub's taps saw, and only as repeats |
+| Checker: `left_group` in `egress` | Accepted | Read | Only for a packet that no hand-off saw, near a leave. The loss stays owed. |
+| Simulation: the reference may read the reviews' marks of absent sites | Accepted, and lenient | Read | The marks only add doubt. But they are the product's word, and nothing checks that the site was away. Only the check against the truth would catch loss that a false mark hides. |
+| Emulator: gateways at different hops encrypt differently | Accepted | Read | No two real gateways send one frame. One gateway still makes twins of twins, which is harder than life. |
+| Clocks: a second truth may shift a site with no source | Accepted | Read | No stamp changes, and no delay may turn negative. It may leave a WAN delay of zero, which nothing declared rules out. |
+| Checker: `UncontrolledLosses` is deleted, and a declared group's packets count again | Accepted | Read | Both are stricter. The first closes what was rejected above, from level 3. |
+| The two truths of a merged sample, deleted. A late writer's larger error. | Accepted | Read | The tallies tell those truths apart, and the error is pinned in each case. |
+| Incidents: no burst taken in, a suspected second incident, and B65's test | Accepted | Read | The first two are stricter. B65's now takes the product's word for what is final, so a product that settled late would pass it. |
+| Not listed by their authors: `Gathering.ASumThatLacks*` asks every 1 s for 10 s, and two of `JudgeTest` follow the tray's change | Accepted | Read | The first has the same assertions, and a tenth of the time to meet them. The second no longer asks the tray for a settled answer. |
+| B38's test | Accepted | Read | The count must lie in the range, where it only had to be over zero |
+| carter-11's record of clients, replaced by unit tests | **Not shown to be as strict** | Read | They pin each known cause, but none runs a real cluster with a hub. `tests/rig/record_under_faults.py --seed 627268 --round three` needs an idle machine, and has not run since the fix. |
+
+### False loss beside the lane's own tunnel
+
+The lane of `test_loss_beside_a_tunnel.py`, at 1 in 1. Of the packets of its clear flows, 2% take the tunnel for 4 s, and **all of those arrive**. Each figure is how many were called lost.
+
+| The tunnel | dd45f33a | As first landed | Now |
+|---|---|---|---|
+| Packs two packets into a frame | 0 | 81 | 0 |
+| Queues up to 500 ms within 1 s | 0 | 16 | 0 |
+| Queues up to 300 ms within 3 s | 0 | 59 | **20** |
+| Loses 3% of its other packets | 0 | 81 | **81** |
+
+The rule asked only that the count lack *enough*. Now it must also lack no more than the clear flows' rate of loss explains, within the same three deviations.
+That changes nothing at 2% and 10% of even loss, or in outages of 2 and 3 s, at 1 in 1 or 16. Where the tunnel loses 5% and the rest 2%, 81 true losses turn unknown, as at dd45f33a.
+
+The last two lines are the limit that the manual states. They keep the letter of the first promise, since both taps were healthy and reported. But they are packets that arrived, and in the third line the path lost nothing.
+`tests/known/test_slow_queue_in_a_tunnel.py` holds that one. Only removing the rule ends both, and then no scattered loss is found beside such a tunnel.
+Whole flows that move into a tunnel that stalls for 1.5 to 1.9 s gave no false loss.
+
+### False loss and specimens
+
+A device changed the IP IDs of thin flows always, from some moment on, or in half of their packets. With 1 to 1,000 such flows, in busy and quiet services, specimens added no false loss in any case.
+Most of those cases had none at dd45f33a either. These did, on the lane of `test_thin_flows.py`:
+
+| IDs change | Falsely lost at dd45f33a | Now |
+|---|---|---|
+| Always | 1 | 0 |
+| From the middle on | 1 | 0 |
+| For 2.5 s in every 5 | 3 | **3** |
+
+One specimen in common clears a flow for the whole window, so a device that edits only some of a flow's packets is still false loss. That is the kind of [B22](bugs/B22.md).
