@@ -17,7 +17,9 @@ def is_of_a_tunnelled_flow(n):
     return n % FLOWS >= FLOWS // 2
 
 
-def half_in_a_tunnel(is_dropped, is_tunnelled=is_of_a_tunnelled_flow, one_in=1, slower=0, queued=lambda time: 0, packed=1):
+def half_in_a_tunnel(
+    is_dropped, is_tunnelled=is_of_a_tunnelled_flow, one_in=1, slower=0, queued=lambda time: 0, packed=1
+):
     world, frames = World({"a": "h1", "b": "h1"}, one_in=one_in), 0
     for n in range(10 * RATE):
         time, packet = T0 + n * S // RATE, world.packet("a", "b", src_port=7000 + n % FLOWS)
