@@ -26,6 +26,7 @@ Three choices follow from that.
 | The same on 14 mixes of the three kinds | All equal |
 | With a build that lacks `excuse_expired` | `traceroute` differs in 89 segments, from its first second. `plain` does not differ. |
 | With a build whose first horizon is a slot later | Rows are equal on the three loads tried, and 126 to 201 segments of each settle later. |
+| Across 51943287, which times no packet from its copy | Of 88 loads, only `overrun-doubling` differs: in 24 segments, the first of which has equal counts. Without that change it is equal. |
 
 The third row shows the limit: a rule is checked only by a load in which it decides something. We have not counted which rules the standing loads reach.
 

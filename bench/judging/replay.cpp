@@ -75,8 +75,10 @@ class Pass {
       throw std::runtime_error(fmt::format("second {} stayed open with all its input given", oldest));
 
     const Nanos start = thread_time();
-    if (now_ == first_slot_of(second_of(now_)))
+    if (now_ == first_slot_of(second_of(now_))) {
+      matcher_.keep_joins_from(oldest);
       matcher_.forget({earliest_slot, match::reach(*load_.network, oldest, 24h).begin});
+    }
     for (; next_ != load_.reports.end() && next_->first <= now_; ++next_) {
       for (const batch::Report& report : next_->second) std::visit([&](const auto& one) { matcher_.add(one); }, report);
     }
