@@ -30,6 +30,21 @@ So the key is a hash of what this build seals of one light second at two sites, 
 The figures include the real probes of one site in twenty, and their generators. They leave out the relay, which took 0.2 to 0.5 cores.
 With real probes the 6 cores were full, frames came up to 5.9 s late, and the first load's p99 was 4.6 to 7.4 s. With players it was 2.3 to 2.4 s.
 
+On an idle machine of 32 cores, with disks in memory, the whole reference load ran for 20 s with seeds 9201 to 9203, real and recorded in turn. Every answer was right, and each comparison with the truth took 4.2 to 4.4 s.
+
+| Measure | Real probes | Players |
+|---|---|---|
+| CPU seconds for a million records | 4.09, 4.00, 3.91 | **0.57, 0.53, 0.54** |
+| The relay's cores, beside that | 1.0 to 1.1 | 1.3 to 1.4 |
+| Collectors' steady cores | 7.5, 7.7, 7.3 | 7.0, 6.3, 6.4 |
+| Time to final, p99 | 4.5, 2.7, 2.6 s | 2.4, 2.4, 2.4 s |
+
+So collectors take about an eighth less CPU beside players, probably since they share fewer cores and caches. Do not compare their figures across the two rigs.
+
+All 400 sites at `--fraction 0.01` also ran there, once. The rig took 3.4 cores, and the relay 2.8. The twelve collectors took the other 26, and were late, with a p99 of 21 s. Every answer was right.
+
+**`ten-sites` at the reference load has not been seen to finish with this rig.** The one try was stopped after 340 s, with its logs lost. Its CPU time suggests that most went on recording, which then took the rig's nine parts in turn, some on one core. They now run at once.
+
 Single runs, for the players alone:
 
 | Load | Cost |

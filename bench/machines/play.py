@@ -344,11 +344,14 @@ def record_reports(options: argparse.Namespace, rig: Rig) -> None:
     case = Case.read(options.case)
     record = [options.sojourn, "emulate", "record", *shlex.split(options.load), f"--duration={case.duration}"]
     recording = recording_options(options, case)
-    for feeder in rig.feeders if recording else ():
-        for part, parts in feeder.parts if options.host in (None, feeder.host) else ():
-            share = [f"--part={part}", f"--parts={parts}", f"--secrets={rig.secrets}"]
-            if subprocess.run([*record, *recording, *share]).returncode != 0:
-                sys.exit(1)
+    recorders = [  # All at once, since a site keeps only one core busy, and a part may have only one site.
+        subprocess.Popen([*record, *recording, f"--part={part}", f"--parts={parts}", f"--secrets={rig.secrets}"])
+        for feeder in rig.feeders
+        if recording and options.host in (None, feeder.host)
+        for part, parts in feeder.parts
+    ]
+    if sum(recorder.wait() != 0 for recorder in recorders):
+        sys.exit("some reports were not recorded")
 
 
 def play(options: argparse.Namespace, rig: Rig) -> None:
