@@ -127,11 +127,22 @@ These 180 variants are new: moves 0.02 to 0.4 s before outages at 3.05, 3.5 and 
 | The outage is inside the hub | 0 | 0 |
 | To a site that the path does not list in `via` | 21 | 21 |
 
-The last row is still wrong (`tests/known/mixes/moved-host-false-loss-*`). Only that site's captures differ, and a lane reads no third site but its hubs.
+The last row was still wrong, since a lane reads no third site but its hubs. The next section mends it.
 
 Two wrong guesses: I first looked for an outage that lasts to the window's end, and the mix's own ends 0.2 s sooner. Then any pause counted as an
 outage, so the end of a run's traffic put an earlier outage's packets in doubt (mix 47 of `test_nat_loss.py`). It took two more
 fixes to end that kind: a dead flow's last second (mason-2), and a run whose very last packet a hub with no edge dropped (mix 1091504).
+
+### A site that is no hub
+
+That site's probe did name the host, and the `host_elsewhere` notice did reach the verdict. The verdict threw it away, because the path's other packets went missing too.
+It counted those over the whole gap between two matches, so an outage that began after the packet had left also counted. Now only those that left before it count.
+
+Such a packet is `inconclusive`, and not `address_moved`. A notice has only seconds, so it cannot say whether the third site was already forwarding that host's packets.
+No verdict waits for more than it did.
+
+With moves 0.02 and 0.05 s before outages at three times, and the mix itself, on 20 seeds at 1 in 1 and 1 in 4, runs with false loss fell from 68 of 280 to none.
+The price is that a host which alone goes through an undeclared hub with one hand-off has its first packets of an outage unknown.
 
 ## The price
 

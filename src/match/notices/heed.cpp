@@ -130,8 +130,10 @@ class Hearing {
     const FlowKey& flow = window_.route.track->flow(packet.group->flow);
     const Time sent = packet.sent->at();
     if (is_elsewhere(flow.dst, sent)) {
-      const Reason reason = reached_in_disguise_.contains(flow.dst) ? Reason::inconclusive : Reason::address_moved;
-      return packet.mark_unknown(reason, window_.route.stages[window_.to]);
+      // If an outage was just beginning, the third site may only have forwarded the host's packets until then.
+      const bool is_unsure = reached_in_disguise_.contains(flow.dst) || is_in_outage(sent, window_.end());
+      return packet.mark_unknown(is_unsure ? Reason::inconclusive : Reason::address_moved,
+                                 window_.route.stages[window_.to]);
     }
     if (caught_ != 0) return packet.mark_unknown(Reason::tap_missed_packets, caught_);
     const NodeSet doubted = suspected_ | lacking_its_flow(packet);
@@ -207,18 +209,19 @@ class Hearing {
     });
   }
 
-  /// Whether nothing for the other hosts crosses, or a run of their packets went missing just then.
-  [[nodiscard]] bool is_in_outage(Time sent) const {
+  /// Whether nothing for the other hosts crosses, or a run of their packets went missing just then, and by `until`.
+  [[nodiscard]] bool is_in_outage(Time sent, Time until) const {
     const auto next = std::ranges::upper_bound(others_matched_, sent);
     const Time from = next != others_matched_.begin() ? next[-1] : window_.begin();
     const Time to = next != others_matched_.end() ? *next : window_.end();
-    return others_matched_.empty() || between(others_missing_, from, to).size() > more_than_strays;
+    return others_matched_.empty() || between(others_missing_, from, std::min(to, until)).size() > more_than_strays;
   }
 
-  /// A third site sees its packets, and it gets none here while other hosts get theirs.
+  /// A third site sees its packets, and it gets none here while other hosts get theirs. An outage takes only
+  /// the packets that left once it showed, since one that left a moment sooner has reached the third site.
   [[nodiscard]] bool is_elsewhere(const Address& host, Time sent) {
     const batch::Trait name = crossings_.empty() || are_delivered_ ? 0 : name_of(host);
-    return name != 0 && !crossings_[name].around(sent - copy_spacing, sent + copy_spacing) && !is_in_outage(sent);
+    return name != 0 && !crossings_[name].around(sent - copy_spacing, sent + copy_spacing) && !is_in_outage(sent, sent);
   }
 
   const Window& window_;
