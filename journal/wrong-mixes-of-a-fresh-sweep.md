@@ -82,7 +82,10 @@ On 400 fresh mixes (`--first 993000000 --detours 0.3`), 4 had an untrue reason b
 
 ## A second sweep
 
-400 more (`--first 994000000 --detours 0.3`), after all but the last two fixes, had two wrong mixes. Both were wrong before too. In 994000363 healthy hand-offs are `tap_missed_packets`, beside a moved subnet, torn datagrams and a tunnel. It is not traced, and is in `tests/known/mixes`.
+400 more (`--first 994000000 --detours 0.3`), after all but the last two fixes, had two wrong mixes. Both were wrong before too. In 994000363 healthy hand-offs are `tap_missed_packets`, beside a moved subnet, torn datagrams and a tunnel.
+
+It had the same cause as 956301090. A second sender used a tunnel's addresses, so a sixth or a half of that flow were strangers. A run of seven strangers in place of matches passed for proof of a tap's blind spell, and among thousands of matches chance makes one.
+A run now proves that only if the other strangers' share would give it less than once in a million windows. Leaving ESP out would also have mended both, but no leaky tap could then be named on a lane that is all ESP.
 
 994000274 had a false loss. One hand-off saw its sibling's frames, and both dropped some. A packet that only the wrong one saw arrived by the sibling's carrier, where a twin's departure seemed to account for it.
 

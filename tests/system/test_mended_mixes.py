@@ -36,6 +36,7 @@ MOST_SHORT_PATHS = {
     "k17-a-leak-among-lone-flows-beside-an-outage-71000632": 0,
     "k17-false-loss-at-a-leak-beside-two-carriers-52005315": 0,
     "tunnel-false-loss-214001532": 0,
+    "two-tunnels-on-the-way-back-accuse-a-tap-956301090": 2,
 }
 
 

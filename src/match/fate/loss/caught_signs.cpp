@@ -1,6 +1,7 @@
 #include "match/fate/loss/caught_signs.h"
 
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <cmath>
 
 #include "match/input/hop_audit.h"
 #include "packet/numbers.h"
@@ -9,6 +10,7 @@ namespace sojourn::match {
 namespace {
 
 constexpr size_t stragglers_one_in = 8;
+constexpr double chance_of_a_false_hole = 1e-6;
 
 }  // namespace
 
@@ -117,7 +119,11 @@ bool LeakSigns::fill_a_hole() const {
     // Where other traffic outnumbers the matches, it makes such runs by chance.
     const auto around = std::ranges::lower_bound(signs_, *next + hole, {}, left) -
                         std::ranges::lower_bound(signs_, next[-1] - hole, {}, left);
-    if (2 * run >= beside && run <= 2 * beside && 4 * static_cast<size_t>(around) <= 5 * run) return true;
+    if (2 * run < beside || run > 2 * beside || 4 * static_cast<size_t>(around) > 5 * run) continue;
+    // So does a second sender with the same addresses, as in a shared tunnel, somewhere among thousands of matches.
+    const auto others = static_cast<double>(signs_.size() - run);
+    const auto gaps = static_cast<double>(matched.size());
+    if (gaps * std::pow(others / (others + gaps), run) < chance_of_a_false_hole) return true;
   }
   return false;
 }
