@@ -36,10 +36,25 @@ This is the counted work, together with the list of [ties](bugs/fixed/public-6.m
 | `busy` | +2.3% | +2.0% | +0.6% |
 | `wide` | +4.2% | +3.4% | +0.4% |
 
+## Behind a firewall that shifts sequence numbers
+
+There the sums never agree, and the same minute kept its 7 false losses. The only sum that both shifting and merging leave alone is a count of bytes.
+
+| Option | Outcome |
+|---|---|
+| Weigh each segment's bytes by a hash of its flow | Not built. A NAT changes the flow, and overtaking within one flow still makes up for loss. |
+| A further field of bytes in each waymark | Not built. It adds two bytes to every seven. |
+| **Give the low 16 bits of the sum to the bytes** | Kept: 7 false losses to none, in reports of the same size |
+
+Equal bytes at two waymarks prove little, as the second option at the top showed. So it takes six waymarks in a row at which no byte more is lacking, while segments are.
+The hashes must also part twice in that run. Without a firewall they part once, at a burst of loss that is a multiple of 65,536 bytes.
+
+The first proof pays for this. Where overtaking makes the bytes agree exactly, 16 bits of hash now guard it, and not 32.
+
 ## Left
 
 The proof needs two waymarks with a merge between them and nothing else amiss. So a merged sample still reads as lost in these cases:
 
-- A firewall shifts sequence numbers between the taps: 7 in the same minute, in `test_b27_*` of `tests/known`.
+- A firewall shifts sequence numbers, and loss or overtaking breaks every run of six waymarks. This was not measured.
 - Real loss falls in every such stretch, a tap doubles frames, or the traffic is spread over hand-offs that do not pair up. These were not measured.
 - The budget has no room, or the level is under 3.

@@ -92,6 +92,11 @@ TEST_P(Merges, WhereNoChecksumCanBeVerifiedTheSignMustBeatChance) {
 
 INSTANTIATE_TEST_SUITE_P(, Merges, testing::Combine(testing::Values(6, 17), testing::Bool()));
 
+TEST(StreamTally, ShiftingSequenceNumbersLeavesItsCountsOfSegmentsAndBytes) {
+  for (const uint32_t first : {0U, 123'456'789U, UINT32_MAX - 100})
+    EXPECT_EQ(tally_of(first, 200) % (1U << (tally_count_bits + tally_byte_bits)), (200U << tally_count_bits) + 1);
+}
+
 TEST(StreamTally, MergingChangesOnlyItsCount) {
   for (const uint32_t first : {0U, 123'456'789U, UINT32_MAX - 300}) {
     EXPECT_EQ(tally_of(first, 200) + tally_of(first + 200, 150), tally_of(first, 350) + 1);

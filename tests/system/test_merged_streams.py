@@ -35,13 +35,20 @@ def test_small_segments_that_a_nic_merges_with_a_true_checksum_are_not_lost(tmp_
     assert totals(rows)["lost"] == 0 and reasons(rows) == {("offload", "b-h1")}
 
 
-def test_nor_are_they_on_a_quiet_lane(tmp_path):
-    found = totals(analyze(stream(4000, 100 * MS, lambda n: n % 50 == 25), tmp_path))
+def test_nor_are_they_behind_a_firewall_that_shifts_sequence_numbers(tmp_path):
+    rows = analyze(stream(60_000, MS, lambda n: n % 400 == 1, shift=123_456), tmp_path)
+    assert totals(rows)["lost"] == 0 and reasons(rows) == {("offload", "b-h1")}
+
+
+@pytest.mark.parametrize("shift", [0, 123_456])
+def test_nor_are_they_on_a_quiet_lane(tmp_path, shift):
+    found = totals(analyze(stream(4000, 100 * MS, lambda n: n % 50 == 25, shift=shift), tmp_path))
     assert found["lost"] == 0 and found["unknown"] > 0
 
 
-def test_as_many_segments_that_never_arrive_are_lost(tmp_path):
-    found = totals(analyze(stream(30_000, MS, lambda n: False, lambda n: n % 200 == 1), tmp_path))
+@pytest.mark.parametrize("shift, one_in", [(0, 200), (123_456, 200), (123_456, 1000)])
+def test_as_many_segments_that_never_arrive_are_lost(tmp_path, shift, one_in):
+    found = totals(analyze(stream(30_000, MS, lambda n: False, lambda n: n % one_in == 1, shift=shift), tmp_path))
     assert found["lost"] > 0 and found["unknown"] == 0
 
 

@@ -4,6 +4,7 @@
 
 #include "batch/columns.h"
 #include "batch/headcount.h"
+#include "match/fate/loss/whereabouts.h"
 #include "packet/numbers.h"
 #include "packet/stream_tally.h"
 
@@ -60,23 +61,70 @@ std::vector<batch::Waymark> waymarks_of(const Window& window, Stage stage, Node 
   return waymarks;
 }
 
-/// `far` is in order of name. Two packets that share a name only give a lack that recurs nowhere.
-bool has_fewer_segments(std::span<const batch::Waymark> near, std::span<const batch::Waymark> far) {
-  // A waymark that was overtaken is out of step, so the next is also compared with those before it. Each further
-  // comparison could agree by chance.
-  constexpr size_t compared = 4;
+/// What the far tap's tally lacks at each waymark that both have. `far` is in order of name. Two packets that share a
+/// name only give a lack that recurs nowhere.
+std::vector<uint64_t> lacks_at_waymarks(std::span<const batch::Waymark> near, std::span<const batch::Waymark> far) {
   std::vector<uint64_t> lacks;
   for (const batch::Waymark& sent : near) {
     const auto came = std::ranges::lower_bound(far, sent.name, {}, &batch::Waymark::name);
-    if (came == far.end() || came->name != sent.name) continue;
-    const uint64_t lack = sent.tally - came->tally;
-    for (const uint64_t earlier : std::span(lacks).last(std::min(lacks.size(), compared))) {
-      const uint64_t rise = (lack - earlier) % (uint64_t{1} << batch::Waymark::tally_bits);
-      if (rise > 0 && rise >> packet::tally_count_bits == 0) return true;
+    if (came != far.end() && came->name == sent.name) lacks.push_back(sent.tally - came->tally);
+  }
+  return lacks;
+}
+
+/// How much more the far tap lacks at one waymark than at an earlier one.
+struct TallyRise {
+  uint64_t segments;
+  uint64_t bytes;
+  uint64_t hashes;
+
+  TallyRise(uint64_t earlier, uint64_t later) {
+    const uint64_t rise = (later - earlier) % (uint64_t{1} << batch::Waymark::tally_bits);
+    segments = rise % (1U << packet::tally_count_bits);
+    bytes = (rise >> packet::tally_count_bits) % (1U << packet::tally_byte_bits);
+    hashes = rise >> (packet::tally_count_bits + packet::tally_byte_bits);
+  }
+};
+
+bool has_same_data_in_fewer_segments(std::span<const uint64_t> lacks) {
+  // A waymark that was overtaken is out of step, so the next is also compared with those before it. Each further
+  // comparison could agree by chance.
+  constexpr size_t compared = 4;
+  for (size_t later = 1; later < lacks.size(); ++later) {
+    for (const uint64_t earlier : lacks.first(later).last(std::min(later, compared))) {
+      const TallyRise rise(earlier, lacks[later]);
+      if (rise.segments > 0 && rise.bytes == 0 && rise.hashes == 0) return true;
     }
-    lacks.push_back(lack);
   }
   return false;
+}
+
+/// Where a firewall shifts sequence numbers, the hashes keep parting, and only the bytes compare. Overtaking can make
+/// up for lost bytes at one waymark, so it takes a run of them at which no byte more is lacking.
+bool has_shifted_data_in_fewer_segments(std::span<const uint64_t> lacks) {
+  int64_t run = 1;
+  size_t partings = 0;
+  bool has_fewer = false;
+  for (size_t later = 1; later < lacks.size(); ++later) {
+    const TallyRise rise(lacks[later - 1], lacks[later]);
+    // A count that falls wraps round, and borrows from the bytes.
+    if (rise.bytes != 0) {
+      run = 1;
+      partings = 0;
+      has_fewer = false;
+      continue;
+    }
+    partings += rise.hashes != 0 ? 1 : 0;
+    has_fewer |= rise.segments > 0;
+    // The hashes also part once at a burst of loss whose bytes just wrap round.
+    if (++run >= least_run && partings > 1 && has_fewer) return true;
+  }
+  return false;
+}
+
+bool has_fewer_segments(std::span<const batch::Waymark> near, std::span<const batch::Waymark> far) {
+  const std::vector<uint64_t> lacks = lacks_at_waymarks(near, far);
+  return has_same_data_in_fewer_segments(lacks) || has_shifted_data_in_fewer_segments(lacks);
 }
 
 }  // namespace
