@@ -166,6 +166,8 @@ Single bugs have [their own index](bugs/index.md).
 - [The allocator](allocator.md)
 - [Keeping huge pages whole](whole-huge-pages.md)
 - [Disks that fill while sites catch up](filling-disks.md)
+- [One queue of lane jobs](one-queue.md)
+- [Two changes to the collectors, checked by a model that wrote neither](cluster-changes-checked.md)
 
 ## Storage and queries
 
@@ -194,6 +196,7 @@ Single bugs have [their own index](bugs/index.md).
 - [One place decides whether a figure covers its period](figures-and-coverage.md)
 - [The collector says what a figure covers](coverage.md)
 - [Final figures that stay](final-figures-that-stay.md)
+- [Suggesting lines for the network file](suggest.md)
 
 ## Testing
 
@@ -211,3 +214,4 @@ Single bugs have [their own index](bugs/index.md).
 - [The build and CI: compile neighbours together, and overlap what waits](build-time.md)
 - [The wrong mixes of a fresh sweep](wrong-mixes-of-a-fresh-sweep.md)
 - [Plain names, and finds by subject](plain-names.md)
+- [Two slow finds, two mixes and a seed](four-late-failures.md)

@@ -1,5 +1,7 @@
 # Loss beside the lane's own tunnel
 
+**This rule was built, and then removed.** Commit 859c5ec6 is the last to have it. [Why](#why-it-was-removed) is at the end.
+
 ## The problem
 
 [Each flow is excused as many packets as tunnels brought frames](unlisted-tunnels.md). Beside a busy tunnel between the two sites, which only the far stage sees, that is all of them. No scattered loss was found, nor any outage of 2 s, and no key restored it.
@@ -53,3 +55,11 @@ Each wrong mix has as many wrong rows without this rule, but for 956502127.
 
 The last two are the first sweeps of a tunnel on a circuit with two ends, which the network file rules out and only the older rules guard. They have no false loss. All four ran on earlier forms of this rule, which excused less.
 The kept form ran on 150 more like the second, out of `--first 956600000`. None had false loss, and 956600617 has an untrue reason, as it did before.
+
+## Why it was removed
+
+[A second model](restated-tests.md) sent 2% of the clear flows' packets through the tunnel, where all arrived. The rule called 81 of them lost if the tunnel packed two into a frame, 16 if it queued fast, 59 if it queued slowly, and 81 if it lost other packets.
+An upper bound on the shortfall ended the first two, and left 20 and 81. Without the rule all four are 0.
+
+So the choice was between false loss on a flow, and no scattered loss beside such a tunnel. The tunnel's frames are a sign that a packet may have arrived, and the promise to find 99% of loss is made only where no tunnel could carry it. Unknown is therefore right.
+The tests that demanded this rule's losses went with it. What would serve is a figure for loss that belongs to a path and to no flow.

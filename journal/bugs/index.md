@@ -14,6 +14,7 @@ The tests are in `tests/known`. [The wrong answers that are left](../wrong-answe
 | [B27](K34.md) | False loss from merged segments, behind a firewall that renumbers | `test_merged_behind_firewalls.py` |
 | [Mixes with hubs or tunnels](../wrong-answers-left.md#still-wrong) | Some fresh ones have an untrue reason, and a few a wrong figure | `mixes` |
 | [thinned-outage](thinned-outage.md) | Hidden loss behind a NAT, under `auto` | None. Its mix now passes, which was not traced. |
+| [one-of-two-stays-down](one-of-two-stays-down.md) | Seconds stay provisional when only one of two collectors returns | `test_one_of_two_stays_down_*` |
 | [busy-nat-lane](busy-nat-lane.md) | A busy lane behind a NAT takes over twice 0.7.0's CPU | None |
 | [calm-lateness](fixed/calm-lateness.md) | After seconds with no CPU, results are late for a while | None |
 | [auto-untrue-reason-behind-a-nat](auto-untrue-reason-behind-a-nat.md) | `ingress` is `inconclusive` with no cause | `mixes` |

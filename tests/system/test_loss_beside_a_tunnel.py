@@ -1,4 +1,4 @@
-"""Half of the flows are in the lane's own tunnel, which only the far tap sees. Its count shows how many were lost."""
+"""Half of the flows are in the lane's own tunnel, which only the far tap sees. Any missing packet may be in it."""
 
 import random
 
@@ -17,9 +17,7 @@ def is_of_a_tunnelled_flow(n):
     return n % FLOWS >= FLOWS // 2
 
 
-def half_in_a_tunnel(
-    is_dropped, is_tunnelled=is_of_a_tunnelled_flow, one_in=1, slower=0, queued=lambda time: 0, packed=1
-):
+def half_in_a_tunnel(is_dropped, is_tunnelled=is_of_a_tunnelled_flow, one_in=1, queued=lambda time: 0, packed=1):
     world, frames = World({"a": "h1", "b": "h1"}, one_in=one_in), 0
     for n in range(10 * RATE):
         time, packet = T0 + n * S // RATE, world.packet("a", "b", src_port=7000 + n % FLOWS)
@@ -27,7 +25,7 @@ def half_in_a_tunnel(
         if is_tunnelled(n) and not is_dropped(n):
             frames += 1
             if frames % packed == 0:
-                arrival = time + 20 * MS + slower + queued(time - T0)
+                arrival = time + 20 * MS + queued(time - T0)
                 world.taps["b-h1"].hear(arrival, plain(encrypted(frames, ("10.1.0.1", "10.2.0.1"))))
     world.chatter(T0 - S, T0 + 14 * S)
     return world
@@ -36,21 +34,6 @@ def half_in_a_tunnel(
 def some_of_the_middle(share):
     """Their verdicts read neither the beginning of the traffic nor its end."""
     return set(random.Random(1).sample(range(3 * RATE, 7 * RATE), round(share * 4 * RATE)))
-
-
-@pytest.mark.parametrize("slower", [0, 600 * MS])
-def test_the_scattered_loss_of_the_other_flows_is_found(tmp_path, slower):
-    dropped = some_of_the_middle(0.02)
-    in_the_clear = sum(not is_of_a_tunnelled_flow(n) for n in dropped)
-    found = totals(analyze(half_in_a_tunnel(dropped.__contains__, slower=slower), tmp_path))
-    assert 0.9 * in_the_clear <= found["lost"] <= in_the_clear
-
-
-@pytest.mark.parametrize("seconds", [2, 3])
-def test_their_loss_in_a_short_outage_is_found_but_for_its_end(tmp_path, seconds):
-    """What was due in its last second and a slot may have outlasted it in a slower tunnel."""
-    found = totals(analyze(half_in_a_tunnel(lambda n: 4 * RATE <= n < (4 + seconds) * RATE), tmp_path))
-    assert (seconds - 1.3) * RATE / 2 <= found["lost"] <= seconds * RATE
 
 
 @pytest.mark.parametrize("one_in", [1, 16])
@@ -75,8 +58,12 @@ def test_nor_while_its_queue_fills_fast(tmp_path):
     assert lost_of_odd_packets(tmp_path, queued=lambda time: max(0, min(time - 4 * S, 6 * S - time) // 2)) == 0
 
 
+def test_nor_while_it_fills_slowly(tmp_path):
+    assert lost_of_odd_packets(tmp_path, queued=lambda time: max(0, min(time - 3 * S, 9 * S - time) // 10)) == 0
+
+
 def test_an_odd_packet_in_the_place_of_one_that_the_tunnel_lost_gives_the_same_captures():
-    """So the count of the path's losses is right in both cases, and the flow that it is booked to only in the first."""
+    """So the taps' counts can show that the path lost a packet, but not which flow did."""
     clear, tunnelled = 4 * RATE + FLOWS // 2 - 1, 4 * RATE + FLOWS // 2
     lost = half_in_a_tunnel(lambda n: n == clear)
     swapped = half_in_a_tunnel(lambda n: n == tunnelled, lambda n: is_of_a_tunnelled_flow(n) or n == clear)

@@ -7,7 +7,6 @@
 #include "match/circuits.h"
 #include "match/fate/loss/outside.h"
 #include "match/fate/loss/suspects.h"
-#include "match/fate/loss/tunnel_shortfall.h"
 #include "match/fate/loss/whose_tunnel.h"
 
 namespace sojourn::match {
@@ -250,11 +249,10 @@ size_t most_sampled(double packets, uint32_t one_in) {
 
 void excuse_what_tunnels_could_hold(Window& window, Time lead, bool may_have_strangers,
                                     const std::function<PacketBalance&()>& forth, std::span<Packet> packets) {
-  if (const Series frames = frames_of_own_tunnels(window, may_have_strangers, forth); frames.peak() > 0) {
-    TunnelRoom room(window, lead, frames);
-    TunnelShortfall shortfall(window, forth(), frames);
+  if (Series frames = frames_of_own_tunnels(window, may_have_strangers, forth); frames.peak() > 0) {
+    TunnelRoom room(window, lead, std::move(frames));
     for (Packet& packet : packets) {
-      if (may_be_disguised(window, packet) && !shortfall.includes(packet) && room.takes(packet))
+      if (may_be_disguised(window, packet) && room.takes(packet))
         packet.mark_unknown(Reason::inconclusive, window.route.stages[window.to]);
     }
   }
