@@ -8,7 +8,7 @@ Single bugs have [their own index](bugs/index.md).
 - [The job, the target and the baseline](00-the-job.md)
 - [Aligned slots, and logic that is handed its world](slots-and-interfaces.md)
 - [Closing the wrong answers: before and after](closing-wrong-answers.md)
-- [The wrong answers that are left](wrong-answers-left.md)
+- [The wrong answers that are left](wrong-answers-left.md), and [those that the first pass left](wrong-answers-first-pass.md)
 - [Fresh mixes after the speed work](fresh-mixes.md)
 - [Yardsticks for the collectors, and where their time goes](yardsticks.md)
 - [Where the time goes](where-time-goes.md)
@@ -48,6 +48,7 @@ Single bugs have [their own index](bugs/index.md).
 
 - [The join, and the matcher's speed](join.md)
 - [One ledger for missing packets](ledger.md)
+- [Judging in one pass: a plan](one-pass-judging.md)
 - [Rules that leave plain records alone](cheaper-rules.md)
 - [Which rules for twins and loss are needed](fewer-rules.md)
 - [When to finalize](when-to-finalize.md)
@@ -215,3 +216,5 @@ Single bugs have [their own index](bugs/index.md).
 - [The wrong mixes of a fresh sweep](wrong-mixes-of-a-fresh-sweep.md)
 - [Plain names, and finds by subject](plain-names.md)
 - [Two slow finds, two mixes and a seed](four-late-failures.md)
+- [Proving that two builds give equal rows](equal-rows.md)
+- [Recorded reports](recorded-reports.md)
