@@ -1,10 +1,10 @@
 # auto-untrue-reason-behind-a-nat: `ingress` is `inconclusive` with no cause
 
-State: no reason is untrue, but some losses stay hidden.
+State: traced. Mix 450107 has an untrue reason, and some losses stay hidden.
 
 Found by mix 450107 of `scenarios/nat_mix.py`: `auto`, thin links, a NAT in the source's site and an outage in the far one. Four lost packets are unknown, though nothing rewrites within `ingress`. No count is wrong.
 
-**Cause.** Not traced. It may be that of [thinned-outage](thinned-outage.md).
+**Cause.** Answers that a hand-off sampled at 1 in 32, and the edge at 1 in 128, [seem to go round the edge](../untrue-reasons-in-outages.md).
 
 **Test.** `tests/known/mixes/auto-untrue-reason-behind-a-nat-450107.toml`.
 

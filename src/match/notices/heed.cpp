@@ -131,7 +131,8 @@ class Hearing {
     const Time sent = packet.sent->at();
     if (is_elsewhere(flow.dst, sent)) {
       // If an outage was just beginning, the third site may only have forwarded the host's packets until then.
-      const bool is_unsure = reached_in_disguise_.contains(flow.dst) || is_in_outage(sent, window_.end());
+      const bool is_unsure = reached_in_disguise_.contains(flow.dst) || is_in_outage(sent, window_.end()) ||
+                             gets_strangers_after(flow.dst, sent);
       return packet.mark_unknown(is_unsure ? Reason::inconclusive : Reason::address_moved,
                                  window_.route.stages[window_.to]);
     }
@@ -215,6 +216,16 @@ class Hearing {
     const Time from = next != others_matched_.begin() ? next[-1] : window_.begin();
     const Time to = next != others_matched_.end() ? *next : window_.end();
     return others_matched_.empty() || between(others_missing_, from, std::min(to, until)).size() > more_than_strays;
+  }
+
+  /// Whether packets that left later still reach it here. If the near stage was blind, they do not show that their
+  /// sender has moved, but they still speak against a move of the host.
+  [[nodiscard]] bool gets_strangers_after(const Address& host, Time sent) const {
+    const auto is_for_it = [&](const Unmatched& one) {
+      return one.account->has_addresses && one.account->flow.dst == host;
+    };
+    const Time since = sent + usual_longest_delay + window_.slack;
+    return std::ranges::any_of(between(balance_.strangers(), since, INT64_MAX), is_for_it);
   }
 
   /// A third site sees its packets, and it gets none here while other hosts get theirs. An outage takes only

@@ -67,6 +67,19 @@ boost::unordered_flat_map<Address, Host> answering_hosts(const PacketBalance& fo
   return hosts;
 }
 
+/// Hosts are counted by a hash of their address. So the ESP of a gateway may pass for another host's answers.
+bool shares_its_place_with_a_gateway(const Window& window, Stage stage, const Address& host) {
+  const Track& back = *window.route.reverse;
+  const packet::Place place = packet::place_of(host, packet::host_place);
+  const auto is_the_gateways = [&](const Group* group) {
+    const FlowKey& flow = back.flow(group->flow);
+    return flow.proto == packet::protocol::esp && flow.src != host &&
+           packet::place_of(flow.src, packet::host_place) == place;
+  };
+  return std::ranges::any_of(back.blocks(opposite(stage), window.slots),
+                             [&](const Block& block) { return std::ranges::any_of(block.groups, is_the_gateways); });
+}
+
 }  // namespace
 
 MovedSources::MovedSources(const PacketBalance& back) {
@@ -157,11 +170,14 @@ void excuse_polls(Window& window, const std::function<PacketBalance&()>& forth, 
     const Volumes heard(back, opposite(stage), window.slots, false);
     for (Packet& packet : packets) {
       if (!is_poll(packet)) continue;
-      const packet::Place host = packet::place_of(window.route.track->flow(packet.group->flow).dst, packet::host_place);
+      const Address& polled = window.route.track->flow(packet.group->flow).dst;
+      const packet::Place host = packet::place_of(polled, packet::host_place);
       if (left[host].peak() == 0 &&
           heard[host].sum({slot_holding(packet.sent->at() - window.slack) - 1, window.slots.end}) > 0 &&
-          forth().account_of(packet.group->flow).trail.matched.empty())
-        packet.mark_unknown(Reason::address_moved, window.route.stages[window.to]);
+          forth().account_of(packet.group->flow).trail.matched.empty()) {
+        const bool is_unsure = shares_its_place_with_a_gateway(window, stage, polled);
+        packet.mark_unknown(is_unsure ? Reason::inconclusive : Reason::address_moved, window.route.stages[window.to]);
+      }
     }
   }
 }
