@@ -11,8 +11,7 @@ Tests and mixes are in `tests/known`.
 
 | Bug | When | Test |
 |---|---|---|
-| A moved host | It [moves just before an outage](hosts-elsewhere.md), to a site that is no hub: 21 of 180 variants | Mix `moved-host-false-loss-*` |
-| [B27](stream-tallies.md), left | Merged segments behind a firewall that shifts sequence numbers. By reasoning, also under heavy loss, with no room in the budget, or in UDP. | `test_merged_behind_firewalls.py`, for the first |
+| [B27](stream-tallies.md), left | By reasoning: merged segments under heavy loss or overtaking, with no room in the budget, or in UDP | No test |
 | [B135, B136](specimens.md), left | Specimens do not fit the budget, or a short edited flow's path loses over 7% | No test |
 | [chandler-7](bugs/fixed/chandler-7.md), [gleaner-1](bugs/gleaner-1.md), left | The hub is dark for over 12 s, or too busy to list its senders | No test |
 
@@ -29,7 +28,6 @@ Tests and mixes are in `tests/known`.
 
 | What | Mixes, or test |
 |---|---|
-| A healthy tap is accused | 994000363, 956301090 |
 | An untrue reason | 750344, 450107, 750749, 956002015, 956600617, 971000018, 1071000247, 1091000003, 1091000050 |
 | Good clocks are degraded | 971000126, 1071000315, 1071000471 |
 | A chance trace makes one loss `packets_rewritten` | `test_chance_traces.py` |
@@ -54,7 +52,7 @@ Each is in the manual. Those marked * do not meet the bar of two truths with equ
 |---|---|---|
 | Taps | B16, B19, capture-3; most of B27, B54 and public-6 | [Stream tallies](stream-tallies.md), and each bug's entry |
 | Edits | B135, B136, B59, and the loss among thin UDP services. The lenient part of the checker is deleted. | [Specimens](specimens.md) |
-| Hubs | A host that moves to a hub, six mixes with wrong counts, most of B38, chandler-7 and gleaner-1 | [Wrong counts at hubs](wrong-counts-at-hubs.md) |
+| Hubs | A host that moves just before an outage, two accused taps, six mixes with wrong counts, most of B38, chandler-7 and gleaner-1 | [Wrong counts at hubs](wrong-counts-at-hubs.md) |
 | Multicast | Five group mixes, six faults of fresh networks, a contradicted `fed_by`, and loss with no PIM | [Unseen hubs and silent moves](unseen-hubs-and-silent-moves.md) |
 | Fresh mixes | Four with wrong figures, and seed 880000569. Of 22 untrue reasons, four were the product's, seven the checker's, and ten only have a new name. | [A fresh sweep](wrong-mixes-of-a-fresh-sweep.md), [four late failures](four-late-failures.md) |
 | Clocks | A short loss wait, and the blame for a lender's drift | [The largest movement](largest-movement.md) |
@@ -79,4 +77,3 @@ A second model [checked the restated tests and the checker](restated-tests.md), 
 | 800 group mixes | One untrue repeat, mended |
 | 1,000 `routes` seeds | Only 300 ran. Five failed, of which three are mended, and two have a short leg. |
 | Ten backbone runs | See [performance](../docs/performance.md) for the runs that were made |
-SWEEP

@@ -11,7 +11,7 @@ The tests are in `tests/known`. [The wrong answers that are left](../wrong-answe
 | [B1 to B158](known-since.md) | The faults and limits that were known at 0.7.0 | As each says |
 | [B102](B102.md) | Time and memory when sites return | `test_k75_to_k82_…`, only with `REHEARSE=1` |
 | [B22](B22.md) | False loss beside a device that edits rare packets. A fix was built, and does not fit the 1%. | `test_uncounted_edits.py` |
-| [B27](K34.md) | False loss from merged segments, behind a firewall that renumbers | `test_merged_behind_firewalls.py` |
+| [B27](K34.md) | False loss from merged segments, where the taps' tallies do not compare | None |
 | [Mixes with hubs or tunnels](../wrong-answers-left.md#still-wrong) | Some fresh ones have an untrue reason, and a few a wrong figure | `mixes` |
 | [thinned-outage](thinned-outage.md) | Hidden loss behind a NAT, under `auto` | None. Its mix now passes, which was not traced. |
 | [one-of-two-stays-down](one-of-two-stays-down.md) | Seconds stay provisional when only one of two collectors returns | `test_one_of_two_stays_down_*` |

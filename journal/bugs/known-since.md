@@ -30,7 +30,7 @@
 | [B24](B24.md) | Fixed | `SeveralInterfaces.ABlinkOfOneBlindsTheTapUnlessChanceExplainsIt`. A lone one-way tap has no fix. |
 | [B25](B25.md) | Fixed | `test_polls_of_any_port_*` in `tests/system/test_devices_between.py`. Its other cases have no fix. |
 | [B26](fixed/B26.md) | Fixed | `tests/system/test_misplaced_handoffs.py` |
-| B27 | Fixed in part | `tests/system/test_merged_streams.py`. Left: `test_merged_behind_firewalls.py`. |
+| B27 | Fixed in part | `tests/system/test_merged_streams.py`. Left, with no test: [where the tallies do not compare](../stream-tallies.md). |
 | B28 | No fix | Stream.SoDoAnIdleTapsStallAndALostPacket; same input |
 | B29 | No fix | The tests that the list names; not examined again |
 | [B30](B30.md) | No fix | test\_tap\_limits.py::test\_b30\_\*; same bytes as a slow WAN |
