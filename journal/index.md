@@ -69,6 +69,7 @@ Single bugs have [their own index](bugs/index.md).
 - [The tail of the cover rules](cover-tail.md)
 - [Whose tunnel is it?](whose-tunnel.md)
 - [Packets that an unlisted tunnel could have carried](unlisted-tunnels.md)
+- [Untrue reasons in outages](untrue-reasons-in-outages.md)
 - [A loss needs a control](a-loss-needs-a-control.md)
 - [A subnet that has moved, and a router that is pinged](hosts-elsewhere.md)
 - [The last listed mixes with twins, strays and moved subnets](untrue-reasons.md)

@@ -28,7 +28,7 @@ Tests and mixes are in `tests/known`.
 
 | What | Mixes, or test |
 |---|---|
-| An untrue reason | 750344, 450107, 750749, 956002015, 956600617, 971000018, 1071000247, 1091000003, 1091000050 |
+| An untrue reason | 750344, 450107, 750749, 956002015, 971000018, 1071000247, 1091000003, 1091000050 |
 | Good clocks are degraded | 971000126, 1071000315, 1071000471 |
 | A chance trace makes one loss `packets_rewritten` | `test_chance_traces.py` |
 

@@ -1,6 +1,6 @@
 # B93: a slow collector makes losses wait, and then hides them
 
-State: open. No fix has been tried.
+State: no longer shows, since [scouts go first in one queue](../one-queue.md). A review still closes after 5 minutes, so a shard that is stuck for longer can hide losses.
 
 Recorded from the project's own reading, with [the decision](../late-scouts.md).
 
@@ -9,4 +9,4 @@ Recorded from the project's own reading, with [the decision](../late-scouts.md).
 **Cause.** A loss waits until every shard has been searched for a leak at its tap. After 5 minutes the review closes without that, so that one stuck shard does not stop all rows.
 Closing it as sound would risk false loss, and waiting for good would stop every lossy path.
 
-**Test.** `test_b93_*` in `tests/known/test_lateness.py`.
+**Test.** `LateScouts.HideNoLossForGood`, for each of the three collectors.

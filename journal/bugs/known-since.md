@@ -96,7 +96,7 @@
 | [B90](fixed/B90.md) | Fixed | WaitingRoom.ASlowFindingThatLackedInputDoesNotTakeThePlaceOfALaterTry, tests/rig/full_disks.py (4 min: not quick); a slow job's finding hid a later try |
 | B91 | No fix | [What stays lost](../what-stays-lost.md), or its own entry |
 | [B92](B92.md) | No fix | tests/system/test\_unplaced\_captures.py; a fast clock and a later recording are the same bytes |
-| [B93](B93.md) | Open | test\_b93\_\* (CI); 35 packets unknown for good. |
+| [B93](B93.md) | No longer shows | `LateScouts.HideNoLossForGood`. A review still closes after 5 minutes. |
 | B94 | No fix | [What stays lost](../what-stays-lost.md), or its own entry |
 | [B95](fixed/B95.md) | Fixed | Retention.ANewcomerDoesNotWaitForTheCollectorThatItReplaces, Keeping.AReportWhoseShardsMoveAsItIsSavedIsAnsweredSoon; seed 131003760 was the simulated operator's fault |
 | B96 | No fix | [What stays lost](../what-stays-lost.md), or its own entry |

@@ -26,10 +26,6 @@ def is_right_and_on_time(*options):
     return run(ROOT / "bench" / "brief.py", "--sojourn", SOJOURN, "--flow-seconds", 1, *options).returncode == 0
 
 
-def test_b93_a_slow_collector_hides_no_loss_for_good():
-    assert passes("cluster_test", "B93HideNoLossForGood/1")
-
-
 def test_b102_an_overdue_row_names_the_review_that_it_waits_for():
     assert passes("cluster_test", "IsNamedInAnOverdueRow")
 

@@ -169,7 +169,7 @@ TEST_P(LateScouts, GiveNoLossWhenReviewsStopWaiting) {
 }
 
 // No tap leaks here, and the slow collector reads all of its input in the end.
-TEST_P(LateScouts, DISABLED_B93HideNoLossForGood) {
+TEST_P(LateScouts, HideNoLossForGood) {
   for (const auto& [name, server] : rig.servers) strain(name);
   const Second begin = rig.now();
   rig.servers[GetParam()].host->set_pool_delay(Pool::compute, 9s);
