@@ -45,4 +45,4 @@ The fixes were made on these seeds. Other changes of that hour mended three mixe
 
 A hub that turns packets round on one hand-off lists a datagram's fragments once. So a tear after it is `inconclusive`, though the capture shows where it was (mixes 971000018 and 1091000003). That needs a count for each hop limit from the probe.
 
-In mix 1091000050 a packet that the hub drops is `identical_packets` there, since a doubling source with drops may have sent two. In 1091000065 such a tap's copy is timed for its packet, 1.3 µs outside the bound. That one is [mended](four-late-failures.md).
+In mix 1091000050 a packet that the hub drops was `identical_packets` there, since a doubling source with drops may have sent two. It is [now lost](untrue-reasons-on-steps.md). In 1091000065 such a tap's copy is timed for its packet, 1.3 µs outside the bound. That one is [mended](four-late-failures.md).

@@ -89,10 +89,13 @@ void RouteChecker::check_next(std::span<const Row> rows) {
     if (emulation_.scenario().one_in == 1)
       pinged_in_vain = totals.unseen_subnets.pinged_in_vain(passages[static_cast<size_t>(ends.segment)]);
     for (const Passage& passage : passages[static_cast<size_t>(ends.segment)]) expect(passage, cells, totals);
-    const Doubts doubts = doubts_among(passages[static_cast<size_t>(ends.segment)]);
+    Doubts doubts = doubts_among(passages[static_cast<size_t>(ends.segment)]);
     for (const Row& row : rows) {
       if (row.segment != ends.segment) continue;
       place(row, ends, cells, totals);
+      if (row.segment == Segment::wan && !row.flow && row.one_in > emulation_.scenario().one_in)
+        thinned_wan_.push_back(second_);
+      doubts.left_while_thinned = left_while_thinned(row, passages[static_cast<size_t>(ends.segment)]);
       judge_causes(row, ends, doubts, pinged_in_vain);
       ++placed;
     }
@@ -174,6 +177,14 @@ void RouteChecker::judge_causes(const Row& row, const SegmentEnds& ends, Doubts 
     score_.report(Fault::false_cause, fmt::format("{} s in, {} at {} is untrue: {}", second_ - emulation_.start(),
                                                   name_of(cause.reason), cause.probe, json_of(row)));
   }
+}
+
+bool RouteChecker::left_while_thinned(const Row& row, std::span<const Passage> passages) const {
+  return is_step(row.segment) && row.unknown > 0 && !thinned_wan_.empty() &&
+         std::ranges::any_of(passages, [&](const Passage& one) {
+           return !one.delivered && !one.is_spare && (!row.flow || *row.flow == one.flow) &&
+                  one.left_source < second_ && std::ranges::binary_search(thinned_wan_, one.left_source);
+         });
 }
 
 /// If all flows have one rate, a path row is the sum of its flow rows.

@@ -54,6 +54,7 @@ class RouteChecker {
   /// `pinged_in_vain` are the flows of the second's pings to UnseenSubnets.
   void judge_causes(const results::Row& row, const SegmentEnds& ends, Doubts doubts,
                     std::span<const FlowKey> pinged_in_vain);
+  [[nodiscard]] bool left_while_thinned(const results::Row& row, std::span<const Passage> passages) const;
   void judge_agreement(const Cells& cells);
   [[nodiscard]] bool may_be_withheld(const Cell& path, size_t from) const;
   [[nodiscard]] bool has_good_clocks(const Tap& from, const SegmentEnds& ends) const;
@@ -66,6 +67,7 @@ class RouteChecker {
   Second end_;
   Second flows_from_;
   bool total_flows_;
+  std::vector<Second> thinned_wan_;  // The seconds so far that had a path row of `wan` at a lowered rate.
   std::array<Totals, match::segment_count> totals_;
   Score score_;
 };

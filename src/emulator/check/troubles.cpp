@@ -335,7 +335,8 @@ bool Troubles::bear_out_at(size_t tap, int stage, const match::Cause& cause, con
       return has(tap, {Kind::silence, Kind::idleness}, span) ||
              (emulation_.taps()[tap].clock.rule.step_ms > 0 && has(tap, {Kind::clock_step}, span));
     case Reason::over_budget:
-      return row.one_in > emulation_.scenario().one_in || is_thinned(row.time);
+      return row.one_in > emulation_.scenario().one_in || is_thinned(row.time) ||
+             (doubts.left_while_thinned && stage == 1);
     case Reason::tap_missed_packets:
       return was_caught(stage, row, span);
     case Reason::packets_rewritten:

@@ -69,6 +69,8 @@ struct Doubts {
   bool missing_datagram = false;
   bool ping_in_vain = false;  ///< One of the row's own is a missing ping to one of the UnseenSubnets.
   bool several_ways = false;
+  /// One of the row's own is missing from a step, and left its source in an earlier second whose `wan` was thinned.
+  bool left_while_thinned = false;
   bool unjoined = false;  ///< One is of a group that its receiver has not been seen to get.
 };
 

@@ -251,6 +251,7 @@ void RouteTruth::file(std::span<const Packet> copies, const SegmentEnds& ends) {
                       like_stage(ends.near_stage) < packet.rewritten_from && crosses_wan(ends)) ||
                      (packet.before_move && crosses_wan(ends) && !passage.delay);
   passage.seems_lost = passage.delivered && !passage.delay && seems_lost(copies, ends, entered);
+  if (is_step(ends.segment)) passage.left_source = emulation_.start() + second_at(packet.at[1]);
   passage.identical = packet.identical;
   passage.copies_are_moot = passage.near_copies > 0 && are_copies_moot(copies, ends);
   passage.same_hash = packet.same_hash || packet.is_second_copy;

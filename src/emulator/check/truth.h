@@ -46,6 +46,7 @@ struct Passage {
   /// A right answer may put it in any one of these seconds. There are several only where the clock is not declared.
   Second first = 0;
   Second last = 0;
+  Second left_source = 0;      ///< On a step, the true second in which it passed its source's hand-off.
   std::optional<Nanos> delay;  ///< Set if it was delivered and a far tap saw it.
 };
 

@@ -4,6 +4,20 @@
 #include "match/notices/heed.h"
 
 namespace sojourn::match {
+namespace {
+
+/// The probes at the two ends of `wan` that lowered the rate of any of its flows.
+NodeSet ends_that_thinned(const Route& route, SlotRange slots) {
+  NodeSet nodes = 0;
+  for (const Stage stage : {route.departure_stage(), route.arrival_stage()}) {
+    for (const Block& block : route.track->blocks(stage, slots)) {
+      if (block.shed_bits > 0 || block.most_thinned > 0) nodes |= only(block.node);
+    }
+  }
+  return nodes & (route.departures() | route.arrivals());
+}
+
+}  // namespace
 
 void StepBook::add_twin(const Burst& burst, const Visit& from, uint32_t count, bool is_repeat, bool is_delivered) {
   if (!is_own(from)) return;
@@ -245,8 +259,9 @@ void StepBook::decide_without_wan(Packet& packet, const Missing& missing, NodeSe
     packet.mark_unknown(end_blind->reason, end_blind->nodes);
   } else {
     const bool is_over_budget = was_thinned && !missing.is_spare;
-    packet.mark_unknown(is_over_budget ? Reason::over_budget : Reason::inconclusive,
-                        next != 0 ? next : only(missing.from.node()));
+    const NodeSet thinners = is_over_budget ? ends_that_thinned(route_, window_.slots) : NodeSet();
+    const NodeSet ahead = next != 0 ? next : only(missing.from.node());
+    packet.mark_unknown(is_over_budget ? Reason::over_budget : Reason::inconclusive, thinners != 0 ? thinners : ahead);
   }
 }
 

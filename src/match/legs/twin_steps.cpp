@@ -5,6 +5,11 @@
 #include "match/legs/unicast_steps.h"
 
 namespace sojourn::match {
+namespace {
+
+bool is_one_sure_frame(const Journey& side) { return frames_in(side) == 1 && !side.front().is_guess; }
+
+}  // namespace
 
 void TwinSteps::follow(const Burst& burst, const RuledSenders& senders) {
   const auto arrived = [](const RuledSender& one) { return one.ruling.fate == Fate::delivered; };
@@ -27,7 +32,7 @@ void TwinSteps::follow(const Burst& burst, const RuledSenders& senders) {
   };
   const std::vector<Journey> sides = sides_of(burst, journey);
   for (const Journey& side : sides) {
-    if (add_lone_transit(burst, side, sides)) continue;
+    if (add_lone_transit(burst, side, sides) || add_lone_drop(burst, side, senders)) continue;
     const NodeSet site = route_.taps[side.front().node()].site;
     const auto shows_a_gap = [&](const Journey& other) {
       return site.contains(other.front().node()) && has_all(other);
@@ -136,21 +141,38 @@ void TwinSteps::add_frames(const Burst& burst, const Journey& side, ptrdiff_t pa
 /// Whichever twin it was, one frame that came to a sound hub and one that left it are one transit. False otherwise.
 bool TwinSteps::add_lone_transit(const Burst& twins, const Journey& side, std::span<const Journey> sides) {
   const Visit& coming = side.front();
-  const auto is_lone = [](const Journey& one) { return frames_in(one) == 1 && !one.front().is_guess; };
   const auto going = std::ranges::find_if(sides, [&](const Journey& other) {
     return other.front().role == Role::goes && route_.taps[coming.node()].site.contains(other.front().node());
   });
-  if (coming.role != Role::comes || going == sides.end() || !is_lone(side) || !is_lone(*going) ||
-      going->front().hop_limit >= coming.hop_limit || makes_copies(coming.node()) ||
-      book_.later_fragments(coming) > 0 || twins.may_be_scattered ||
-      std::abs(going->front().at() - coming.at()) > usual_longest_delay)
-    return false;
-  const NodeSet hub = route_.taps[coming.node()].site;
-  if ((itinerary_.leaky() & hub) != 0 ||
-      itinerary_.blindness().find(coming.at() - usual_longest_delay, coming.at() + usual_longest_delay, hub) != nullptr)
+  if (going == sides.end() || !is_one_sure_frame(*going) || going->front().hop_limit >= coming.hop_limit ||
+      std::abs(going->front().at() - coming.at()) > usual_longest_delay || !came_once_to_a_sound_hub(twins, side))
     return false;
   if (book_.is_own(coming)) book_.add_step(twins, coming, nullptr, &got_across);
   return true;
+}
+
+/// Likewise, if `wan` lost them all and nothing saw that frame again, the transit has one packet with their fate.
+bool TwinSteps::add_lone_drop(const Burst& twins, const Journey& side, const RuledSenders& senders) {
+  const auto is_lost = [](const RuledSender& one) { return one.ruling.fate == Fate::lost; };
+  const auto is_lost_or_repeat = [&](const RuledSender& one) {
+    return is_lost(one) || (one.ruling.is_repeat && one.ruling.fate == Fate::unknown);
+  };
+  const auto lost = std::ranges::find_if(senders, is_lost);
+  if (twins.on_the_way.size() != 1 || !twins.arrived.empty() || twins.has_twins || lost == senders.end() ||
+      !std::ranges::all_of(senders, is_lost_or_repeat) || lost->ruling.later_fragments > 0 ||
+      !came_once_to_a_sound_hub(twins, side))
+    return false;
+  if (book_.is_own(side.front())) book_.add_step(twins, side.front(), nullptr, &lost->ruling);
+  return true;
+}
+
+bool TwinSteps::came_once_to_a_sound_hub(const Burst& twins, const Journey& side) const {
+  const Visit& coming = side.front();
+  const NodeSet hub = route_.taps[coming.node()].site;
+  return coming.role == Role::comes && is_one_sure_frame(side) && !makes_copies(coming.node()) &&
+         book_.later_fragments(coming) == 0 && !twins.may_be_scattered && (itinerary_.leaky() & hub) == 0 &&
+         itinerary_.blindness().find(coming.at() - usual_longest_delay, coming.at() + usual_longest_delay, hub) ==
+             nullptr;
 }
 
 /// Whether two taps saw the bytes at once, though the twins all left by one hand-off. That is one frame.

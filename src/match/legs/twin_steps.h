@@ -27,6 +27,8 @@ class TwinSteps {
 
  private:
   bool add_lone_transit(const Burst& twins, const Journey& side, std::span<const Journey> sides);
+  bool add_lone_drop(const Burst& twins, const Journey& side, const RuledSenders& senders);
+  [[nodiscard]] bool came_once_to_a_sound_hub(const Burst& twins, const Journey& side) const;
   [[nodiscard]] bool has_two_views(const Burst& twins, const Journey& side) const;
   [[nodiscard]] bool left_by_its_carrier(const Burst& burst, const Visit& seen) const;
   [[nodiscard]] static bool passes_several_taps(const Burst& burst, NodeSet site);
