@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "match/circuits.h"
 #include "match/fate/copies_across_changes.h"
 #include "match/fate/fragment_counts.h"
 #include "match/fate/fragments.h"
@@ -245,6 +246,7 @@ class Follower {
   void follow_each_carriers_copy(std::span<const Block> blocks) {
     if (is_single(window_.route.stages[window_.from])) return;
     Carriers carriers(window_, followed_.onward);
+    const bool may_cross = changes_carriers_at_a_hub();
     if (carriers.may_be_two_copies(followed_.plain.extremes())) pick_out_plain_packets(blocks, {0, INT64_MIN});
     const auto splits = [&](const Group* group) {
       const Group* own = own_copies(group);
@@ -266,6 +268,7 @@ class Follower {
       for (Packet& packet : std::span(followed_.packets).subspan(first)) {
         packet.probes = share.probes;
         packet.is_repeat |= share.may_be_image;
+        if (may_cross && packet.fate == Fate::delivered && left_apart(share)) packet.arrival = nullptr;
         const bool overruled = share.fate || (share.may_have_strayed && packet.fate == Fate::missing);
         if (const NodeSet leaky =
                 packet.fate == Fate::missing && !overruled ? passed_unseen_at(share, *packet.sent) : 0)
@@ -281,6 +284,24 @@ class Follower {
         if (share.copy_missed_by) packet.mark_unknown(share.copy_missed_by->reason, share.copy_missed_by->nodes);
       }
     }
+  }
+
+  /// A hub may then pass each of two like packets to the other's carrier. If they left apart, each carrier's delay
+  /// would be off by the gap, and a negative one would accuse good clocks. Named circuits keep copies apart.
+  [[nodiscard]] bool changes_carriers_at_a_hub() const {
+    const Route& route = window_.route;
+    const auto changes = [&](const PlainPacket& packet) {
+      return route.taps[packet.sent.node].probe->carrier != route.taps[packet.arrival.node].probe->carrier;
+    };
+    return route.on_the_way != 0 && std::ranges::any_of(followed_.plain.extremes(), changes) &&
+           strands_of(route, route.stages[window_.from]).empty();
+  }
+
+  /// Whether each carrier took it once, and not at the same time.
+  [[nodiscard]] bool left_apart(const Share& share) const {
+    const auto near = share.whole->within(window_.from, window_.slots);
+    return lone_sighting(near, copy_spacing + window_.slack) != nullptr &&
+           lone_sighting(near, in_micros(batch::fold_window) + window_.slack) == nullptr;
   }
 
   void add_witnesses() {
