@@ -74,7 +74,7 @@ More wrong rows came from `mix.py --routes 1 --detours 1`:
 | 956000039 | A hub passed a packet to the other carrier, and a twin from before the window had come by its own. That passed for a copy which a healthy tap had missed, in 3 of 6 seeds. | Neither arrival may precede the departure |
 | 956000091, 956106624 | Hop samples named a standby to a third site beside the leaky tap | A row names no hand-off that its path cannot use |
 
-The false duplicates of 956000017 were [mended at the hub](wrong-counts-at-hubs.md). Five more are not mended, and are in `tests/known/mixes`: two untrue reasons (956002015, 1071000247), and good clocks that are degraded (971000126, 1071000315, 1071000471).
+The false duplicates of 956000017 were [mended at the hub](wrong-counts-at-hubs.md). Five more are not mended, and are in `tests/known/mixes`: two untrue reasons (956002015, 1071000247), and good clocks that are degraded (971000126, 1071000315, 1071000471). Those three were [traced later](good-clocks-degraded.md), and 1071000315 was mended.
 
 ## What it costs
 
