@@ -320,6 +320,7 @@ TEST(Alignment, FindsAStepBeforeWhichEveryPacketWasOvertaken) {
 TEST(Alignment, ATrickleOfLatePacketsAtTheEndIsNoStepThoughAsBusyATailIs) {
   for (const Nanos gap : {150ms, 1ms}) {
     std::vector<Shared> packets;
+    packets.reserve(4000);
     for (uint64_t frame = 0; frame < 4000; ++frame) packets.push_back({frame, frame * 1ms, 30ms});
     for (Nanos sent = 6s; sent < 7500ms; sent += gap) packets.push_back({packets.size(), sent, 1800ms});
     EXPECT_EQ(align_shared(packets, {}).size(), gap == 1ms ? 2 : 1);
