@@ -69,6 +69,8 @@ Single bugs have [their own index](bugs/index.md).
 - [The tail of the cover rules](cover-tail.md)
 - [Whose tunnel is it?](whose-tunnel.md)
 - [Packets that an unlisted tunnel could have carried](unlisted-tunnels.md)
+- [Untrue reasons on steps](untrue-reasons-on-steps.md)
+- [Good clocks that are degraded](good-clocks-degraded.md)
 - [Untrue reasons in outages](untrue-reasons-in-outages.md)
 - [A loss needs a control](a-loss-needs-a-control.md)
 - [A subnet that has moved, and a router that is pinged](hosts-elsewhere.md)

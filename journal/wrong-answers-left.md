@@ -19,6 +19,7 @@ Tests and mixes are in `tests/known`.
 
 | Bug | When | Test |
 |---|---|---|
+| Mix 1191000037 | Missed loss and double counts at a hub, in 52 rows. Not traced. | The mix |
 | [B38](bugs/B38.md), left | In a cluster, a path that only a hub sees has no rows until a notice reaches its source | No test |
 | B54, left | A stream with no source is over 2 s late. The stricter rule hid plain loss. | No test |
 | [public-6](bugs/fixed/public-6.md), left | `reordered` in legs and transits | No test |
@@ -28,8 +29,8 @@ Tests and mixes are in `tests/known`.
 
 | What | Mixes, or test |
 |---|---|
-| An untrue reason | 750344, 450107, 750749, 956002015, 971000018, 1071000247, 1091000003, 1091000050 |
-| Good clocks are degraded | 971000126, 1071000315, 1071000471 |
+| An untrue reason | 750344, 450107 and 956002015 [in outages](untrue-reasons-in-outages.md); 971000018, 1071000247 and 1091000003 [on steps](untrue-reasons-on-steps.md). All are traced. |
+| Good clocks are degraded | 971000126 and 1071000471, [both traced](good-clocks-degraded.md) |
 | A chance trace makes one loss `packets_rewritten` | `test_chance_traces.py` |
 
 ## Closed as limits
@@ -58,7 +59,7 @@ Each is in the manual. Those marked * do not meet the bar of two truths with equ
 | Clocks | A short loss wait, and the blame for a lender's drift | [The largest movement](largest-movement.md) |
 | Reports | B65, carter-8, glazier-3, upkeep-6, auditor-5, and two incidents. carter-11 has four causes mended, but `tests/rig/run record_under_faults --seed 627268 --round three` has not been repeated. | [Final figures](final-figures-that-stay.md) |
 
-A second model [checked the restated tests and the checker](restated-tests.md), mostly by reading. Nobody has checked its two changes, or the two in [four late failures](four-late-failures.md).
+A second model [checked the restated tests and the checker](restated-tests.md), mostly by reading. A third checked its changes, and those of [four late failures](four-late-failures.md). Nobody has checked the checker's new rule for `over_budget` on a step.
 
 ## Where unknown still hides much
 

@@ -97,6 +97,16 @@ bool place_by_rhythm(std::span<Timeline> timelines, const std::vector<size_t>& a
   return false;
 }
 
+/// A small leeway is not stated by itself, but an error that is stated must cover it.
+void add_leeway(Nanos exact, size_t capture, std::map<size_t, Nanos>& guessed, UncheckedEnds& ends) {
+  const auto leeway = std::chrono::ceil<std::chrono::milliseconds>(exact);
+  if (leeway > unstated_leeway || (guessed.contains(capture) && guessed[capture] > 0ns)) {
+    guessed[capture] += leeway;
+  } else if (ends.most_ms > 0) {
+    ends.most_ms += static_cast<uint32_t>(leeway.count());
+  }
+}
+
 }  // namespace
 
 packet::SamplerSettings settings_for(const Capture& capture, packet::SamplerSettings sampling) {
@@ -170,13 +180,7 @@ Result<std::vector<Alignment>> Placement::align_captures() {
         std::ranges::count(unmet, i) > 0 ? surveys_[i].breaks : unchecked_breaks(surveys_[i], surveys_));
     if (step > 0ns) ends[i] = {};
     if (step > 0ns || ends[i].most_ms > 0) guessed[i] += step;
-    // A small leeway is not stated by itself, but an error that is stated must cover it.
-    const auto leeway = std::chrono::ceil<std::chrono::milliseconds>(leeways[i]);
-    if (leeway > unstated_leeway || (guessed.contains(i) && guessed[i] > 0ns)) {
-      guessed[i] += leeway;
-    } else if (ends[i].most_ms > 0) {
-      ends[i].most_ms += static_cast<uint32_t>(leeway.count());
-    }
+    add_leeway(leeways[i], i, guessed, ends[i]);
   }
   for (const auto& [i, error] : guessed) {
     // With no true time to go by, its own stamps are as good as the first capture's.

@@ -80,6 +80,7 @@ TEST_F(HeadcountOfABatch, TakesUnderSixBitsARecord) {
 
 TEST(Waymarks, AreTheSmallestDigestsInOrderOfTime) {
   std::vector<packet::Sample> samples;
+  samples.reserve(70);
   for (uint64_t n = 0; n < 70; ++n) samples.push_back({.stamp = n * 1us, .digest = (70 - n) << 32, .tally = n << 34});
   WaymarkPicker picker;
   for (const packet::Sample& sample : samples) picker.offer(sample);
