@@ -13,6 +13,13 @@
 
 namespace sojourn::cluster {
 
+using store::all_shards;
+using store::each;
+using store::has;
+using store::only;
+using store::Shard;
+using store::ShardSet;
+
 using IsTimeUp = std::function<bool()>;
 
 struct Errand {

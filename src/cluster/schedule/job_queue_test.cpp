@@ -62,7 +62,7 @@ class AJobQueue : public testing::Test {
   fakes::Host& host = world.boot({Role::collector, "c1"});
   const Nanos start = host.steady_now();
   Scheduler scheduler{host, {.matching_threads = 3}};
-  std::array<Source, shard_count> shards;
+  std::array<Source, store::shard_count> shards;
   JobQueue queue{host, scheduler, sources(), [] {}};
   std::vector<std::string> begun;
   std::map<std::string, Nanos> done_at;
