@@ -378,3 +378,76 @@ These are one run each at b2c32a82, on the idle machine. Faults had `CORES=4 DIS
 | Backbone, 0.5%, with a zone killed | **One false loss**, in a transit | p99 **28 s** | 877 |
 | Backbone, 40 sites at 15% | **Three delays outside their bound**. A run at 44d60321 was right. | p99 **23 s** | 1,215 |
 | Backbone, 100 sites at 2%, with all collectors stopped for 5 s | Right | p99 **17 s** | 560 |
+
+## bb556e36 beside 0.8.0
+
+"Today" is bb556e36, and 0.8.0 is d6d16959. Each ran three times in turn on the idle machine, with disks in memory. Three figures in a cell are the runs in order, and bold ones miss their goal.
+Sections from [the reference load](../docs/performance.md#the-reference-load) on were measured on 0.7.0.
+
+#### With no fault
+
+The command is `bench/brief.py --flow-seconds 1 --patience 60`, with `--duration 30 --seed 70121` for the reference load.
+The [backbone](../docs/emulator.md#the-benchmark) has `--duration 20 --scenario backbone --sites 40 --fraction F --seed 70123`. No run had a wrong answer, or a path short of its goals.
+
+| Load | Measure | Today | 0.8.0 |
+|---|---|---|---|
+| Reference | Time to final, median | 2.25 to 2.52 s | 0.76 to 0.79 s |
+| | p99 | 2.57, **3.95** and 2.56 s | 2.34 to 2.36 s |
+| | Worst | 2.73, 4.60 and 2.76 s | 2.67 to 2.72 s |
+| | Collectors' cores | **7.00 to 7.97** | **5.78 to 5.93** |
+| | Largest collector | 894 to 943 MiB | 821 to 913 MiB |
+| | Probes' cores | 7.74 to 8.77 | 6.55 to 6.61 |
+| | Wire bytes a record | **10.28** | **10.02 to 10.03** |
+| | Stored bytes a record | **3.74 to 3.96** | **3.56 to 3.62** |
+| | Losses found, of those owed | All 1,673 | All 1,673 |
+| Backbone at 0.1: 0.47 M records/s | Time to final, median | 2.20 s | 0.54 s |
+| | p99 | 2.48 to 2.52 s | 2.31 to 2.33 s |
+| | Worst | 3.27 to 3.44 s | 3.25 to 3.27 s |
+| | Collectors' cores | 7.10 to 7.58 | 6.94 to 7.79 |
+| | Largest collector | 455 to 474 MiB | 428 to 429 MiB |
+| | Probes' cores | 2.39 to 2.49 | 1.94 to 2.18 |
+| | Wire bytes a record | 25.7 | 24.2 |
+| | Losses found, of those owed | All 275 | All 289 |
+| Backbone at 0.125: 0.59 M records/s | Time to final, p99 | 2.6, **11.1** and **10.4** s | **11.0 to 12.4 s** |
+| | Worst | 3.3, **15.2** and **13.1** s | **14.3 to 16.4 s** |
+| | Collectors' cores | 8.1, 15.8 and 15.3 | 16.8 to 20.8 |
+| | Largest collector | 506 to 821 MiB | 626 to 776 MiB |
+| | Losses found, of those owed | All 332 | All 348 |
+
+The median rose because a delay between sites [waits 2 s for word of a wrong clock](bugs/B141.md). The backbone's traffic is the same for both, but today's [checker](../docs/checker.md) owes 5% fewer of its losses.
+
+The host kept the machine's cores waiting for 43 s in today's second run, and 4 s in the others. 0.8.0's second run had 40 s of that, and its reference load was no slower.
+
+#### When ten sites return
+
+`CORES=4 DISK=8g bench/machines/rehearse OUT ten-sites` cuts ten sites off for 30 s at the reference load. **Every run of both commits failed.**
+
+| Measure | Today | 0.8.0 |
+|---|---|---|
+| Answers | Right in the second run. **The other two comparisons with the truth did not finish.** | Right in all three |
+| Other sites' time to final at the first collector, p99 | 4.4, **14.2** and 6.0 s | 6.6, 5.5 and 4.1 s |
+| Their worst | 5.4, **26.9** and 7.0 s | 9.7, 7.9 and 5.7 s |
+| Returning sites live again in | **5.4 to 5.6 s** | **5.1 to 5.3 s** |
+| Their backlog final in | **At least 65, 63.9 and at least 65 s** | 57.5, 58.2 and **at least 65** s |
+| `late` | **7,109 to 10,236** | **4,529 to 13,257** |
+| `backlog_late` | **7,646 to 10,660** | 0, 0 and **2,738** |
+| `never_final` | **15,936**, 0 and **19,983** | 0, 0 and **7,311** |
+| Each collector before the fault | 731 to 905 MiB | 693 to 820 MiB |
+| Each collector at its peak | **1,133 to 1,391 MiB** | **1,055 to 1,238 MiB** |
+| Samples kept, at least | All, **a quarter** and all | **A quarter, a quarter** and all |
+| Packets decided | **77.6%** in the second run | **78.5%, 77.7%** and 99.9995% |
+
+In both commits, the runs that kept all samples still had rows waiting when the readers stopped. Other faults were [last timed before 0.8.0](../docs/performance.md#not-measured-on-this-release).
+
+## 111a8fa1: rows wait for etcd in a file, and the queue is not yet built
+
+The same commands, with seeds 70221 and 70223, three runs each in turn with 0.8.0. Its `backbone` already had two declared groups, so that load differs from 0.8.0's.
+
+| Measure | 111a8fa1 | 0.8.0 |
+|---|---|---|
+| Reference: collectors' cores; largest, MiB; p99, s | 7.98 to 8.66; 844 to 884; 2.85, 3.73 and 2.69 | 5.54 to 6.03; 803 to 830; 2.35 to 2.36 |
+| Its wrong rows | 1, 12 and 3, all an untrue `offload`. 67b5da2a mended that. | None |
+| Backbone at 0.1: p99, s | 12.7, 11.5 and 2.5 | 5.5, 2.2 and 2.3 |
+| At 0.125 | 12.6 to 13.1 | 11.7 to 12.8 |
+| `ten-sites`: peak, MiB; other sites' worst, s | 995 to 1,156; 10.2, 10.7 and 5.6 | 1,024 to 1,266; 16.4, 6.4 and 7.3 |
+| Its `late`; wrong rows | 4,576 to 11,653; 22 and 45 of that kind, and one check unfinished | 2,655 to 6,231; none |

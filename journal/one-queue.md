@@ -57,3 +57,12 @@ It also mends a re-read: a hub's slice has a 64-bit peer, which was passed as a 
 - A lane's job is not split by direction.
 - Each lane of a hub decodes that hub's traces for itself, where a shard's lanes shared them.
 - A late shard still thins every probe, and slows its trio's queries.
+
+## At the full load, as it landed
+
+[The manual](../docs/performance.md#today-beside-080) has three runs of 5f04ba5c, and [the earlier figures](earlier-figures.md) three from before the queue, on other seeds and another host.
+
+- **It helped the calm loads.** The reference took 6.7 to 7.4 cores, from 8.0 to 8.7. The backbone no longer collapses at 0.125 or 0.15 in most runs, though each collector takes about 170 MiB more than 0.8.0's.
+- **It did not mend `ten-sites`, which it was built for.** The other sites' worst was 9.1, 35.5 and 9.1 s, from 10.2, 10.7 and 5.6. The peak was 1,034 to 1,242 MiB, from 995 to 1,156, and probes thinned in every run.
+
+Neither that nor the two stalls of 35 s, one there and one on the backbone at 0.15, has been traced. Calm memory is unchanged, the backlog is read twice, and stage 5 is not built, so those are the first suspects.

@@ -31,6 +31,7 @@ Tests and mixes are in `tests/known`.
 |---|---|
 | An untrue reason | 750344, 450107 and 956002015 [in outages](untrue-reasons-in-outages.md); 971000018, 1071000247 and 1091000003 [on steps](untrue-reasons-on-steps.md). All are traced. |
 | Good clocks are degraded | 971000126 and 1071000471, [both traced](good-clocks-degraded.md) |
+| An untrue `never_joined`, in two rows of a group's first second. Live, in three runs of three. Not traced. | No test. `bench --scenario backbone-undeclared --sites 40 --fraction 0.1 --duration 20 --seed 70233` |
 | A chance trace makes one loss `packets_rewritten` | `test_chance_traces.py` |
 
 ## Closed as limits
@@ -77,4 +78,5 @@ A second model [checked the restated tests and the checker](restated-tests.md), 
 | 2,000 random networks, and 3,204 with twists | Six faults, all mended. 600 fresh ones then had none. |
 | 800 group mixes | One untrue repeat, mended |
 | 1,000 `routes` seeds | Only 300 ran. Five failed, of which three are mended, and two have a short leg. |
-| Ten backbone runs | See [performance](../docs/performance.md) for the runs that were made |
+| Ten backbone runs | Nine ran, on one seed at three sizes. One size has the untrue reason above. |
+| 3,000 mixes | Not run again. Each fix had a smaller sweep. |
