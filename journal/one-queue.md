@@ -66,3 +66,6 @@ It also mends a re-read: a hub's slice has a 64-bit peer, which was passed as a 
 - **It did not mend `ten-sites`, which it was built for.** The other sites' worst was 9.1, 35.5 and 9.1 s, from 10.2, 10.7 and 5.6. The peak was 1,034 to 1,242 MiB, from 995 to 1,156, and probes thinned in every run.
 
 Neither that nor the two stalls of 35 s, one there and one on the backbone at 0.15, has been traced. Calm memory is unchanged, the backlog is read twice, and stage 5 is not built, so those are the first suspects.
+
+Two system tests then failed in one whole run of two. Each took a replay's newest second being final for the whole of it being final. Live seconds go first, so that was never promised.
+They now wait for all of their seconds, and their assertions are unchanged. Nobody else has checked that change.

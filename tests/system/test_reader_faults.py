@@ -79,6 +79,8 @@ def test_a_report_with_its_gaps_blanked_or_a_key_given_twice_is_refused(start_cl
     cluster = start_cluster(NETWORK, 1)
     play(cluster)
     play(cluster, START + 600)
+    # The time between the two is a backlog, which turns final after the newest seconds.
+    wait_for(lambda: cluster.get("status")["oldest_unfinished"] is None)
     report = cluster.get("report", start=START, end=START + 600 + SECONDS)
     assert "unwatched" in [one["kind"] for one in report["omissions"]]
 

@@ -36,7 +36,9 @@ def test_a_stream_with_no_window_has_the_backlog_that_was_waiting(start_cluster,
     def play_until_final(sites, destination):
         for probe in [cluster.run(f"{site}-h1", "--read", tmp_path / f"{site}-h1.pcap") for site in sites]:
             probe.wait(60)
-        wait_for(lambda: cluster.rows(start=START + 59, end=START + 60, dst_site=destination, state="final"))
+        # The newest seconds turn final before the backlog does.
+        whole = {"start": START, "end": START + 60, "segment": "wan", "dst_site": destination, "state": "final"}
+        wait_for(lambda: len(cluster.rows(**whole)) == 60)
 
     play_until_final("ab", "b")
     cursor = cluster.get("stream", segment="wan", wait=0)["next"]
